@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -38,12 +39,27 @@ type Job struct {
 	OrderKey string
 	// Sequence rises with each job of an order key, so a store can reject a stale worker's write.
 	Sequence int64
+	// Batch and Part are a part's handle and number.
+	Batch string
+	Part  int
+	// Progress is nil unless this is a batch's final job.
+	Progress *Progress
 
 	// Result is for the handler to set. A look-up shows it under keep_finished_ms once the job is complete.
 	// One of over 64 KiB makes the job a dead letter.
 	Result []byte
 	// Err is for a [Bulk] handler to set. For this job it takes the place of what the handler returns.
 	Err error
+
+	followUps   []json.RawMessage
+	badFollowUp *Error
+}
+
+// ThenEnqueue adds a job that is saved exactly once, in the step that completes this one.
+// It takes no ID or OrderKey. If the cluster finds it invalid, this job's attempt fails.
+func (job *Job) ThenEnqueue(followUp NewJob) {
+	encoded, err := followUp.encode()
+	job.followUps, job.badFollowUp = append(job.followUps, encoded), orDefault(job.badFollowUp, err)
 }
 
 // Permanent wraps a handler's error, so that its job becomes a dead letter.
@@ -118,9 +134,13 @@ func outcomeOf(job *Job, err error) outcome {
 	if err == nil && len(job.Result) > resultBytesMax {
 		err = Permanent(fmt.Errorf("the result must be at most %d bytes, got %d", resultBytesMax, len(job.Result)))
 	}
+	if err == nil && job.badFollowUp != nil {
+		err = job.badFollowUp
+	}
 	if err == nil {
 		// The handler may use its buffer again while the outcome waits.
-		return outcome{Action: "complete", Result: append([]byte(nil), job.Result...)}
+		result := append([]byte(nil), job.Result...)
+		return outcome{Action: "complete", Result: result, FollowUps: job.followUps, SettlesIfRefused: job.followUps != nil}
 	}
 	end := outcome{Action: "fail"}
 	if chosen := (*failure)(nil); errors.As(err, &chosen) {

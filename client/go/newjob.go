@@ -35,13 +35,28 @@ type NewJob struct {
 	ExpiresIn time.Duration
 	// RunAgain gives the unfinished job with this ID the new payload, and runs it again if it has started.
 	RunAgain bool
+	// MaxDelay bounds RunAgain: further edits put the job off no later than so long after the first that has not run.
+	MaxDelay time.Duration
 	// OrderKey makes a queue's jobs with one key start in the order in which they were saved, one at a time.
 	OrderKey string
 	// Tenant names whose job it is. Within a type, tenants with due jobs take turns.
 	Tenant   string
 	Priority Priority
 	Headers  map[string]string
+
+	// Parts makes it a batch's final job, which awaits so many parts, or [OpenParts]. [Client.Batch] numbers them.
+	Parts int
+	// AfterFinished has a final job run however its parts ended. Otherwise all must be completed.
+	AfterFinished bool
+	// PartsTimeout makes a final job a dead letter if it has awaited its parts so long. The default is seven days.
+	PartsTimeout time.Duration
+	// Batch is a handle, which makes the job that batch's part with the number Part. It then takes no ID.
+	Batch string
+	Part  int
 }
+
+// OpenParts stands for a count of parts that is given later.
+const OpenParts = -1
 
 // A Receipt says that a job is saved.
 type Receipt struct {
@@ -49,6 +64,8 @@ type Receipt struct {
 	ID string
 	// Duplicate says that the cluster already had a job with this ID.
 	Duplicate bool
+	// Batch is the handle of a final job's batch.
+	Batch string
 }
 
 func (job NewJob) encode() ([]byte, *Error) {
@@ -63,7 +80,7 @@ func (job NewJob) encode() ([]byte, *Error) {
 		}
 	}
 	form := struct {
-		ID        string            `json:"id"`
+		ID        string            `json:"id,omitempty"`
 		Type      string            `json:"type"`
 		Queue     string            `json:"queue,omitempty"`
 		Payload   []byte            `json:"payload_base64,omitempty"`
@@ -75,10 +92,28 @@ func (job NewJob) encode() ([]byte, *Error) {
 		Tenant    string            `json:"tenant,omitempty"`
 		Priority  Priority          `json:"priority,omitempty"`
 		Headers   map[string]string `json:"headers,omitempty"`
+		MaxDelay  int64             `json:"max_delay_ms,omitempty"`
+		Parts     any               `json:"parts,omitempty"`
+		After     string            `json:"after,omitempty"`
+		Timeout   int64             `json:"parts_timeout_ms,omitempty"`
+		Batch     string            `json:"batch,omitempty"`
+		Part      *int              `json:"part,omitempty"`
 	}{
 		ID: job.ID, Type: job.Type, Queue: job.Queue, Payload: job.Payload,
 		Delay: millis(job.Delay), ExpiresIn: millis(job.ExpiresIn),
 		OrderKey: job.OrderKey, Tenant: job.Tenant, Priority: job.Priority, Headers: job.Headers,
+		MaxDelay: millis(job.MaxDelay), Timeout: millis(job.PartsTimeout), Batch: job.Batch,
+	}
+	if job.Parts == OpenParts {
+		form.Parts = "open"
+	} else if job.Parts != 0 {
+		form.Parts = job.Parts
+	}
+	if job.AfterFinished {
+		form.After = "finished"
+	}
+	if job.Batch != "" || job.Part != 0 {
+		form.Part = &job.Part
 	}
 	if !job.DueAt.IsZero() {
 		form.DueAt = job.DueAt.Add(time.Millisecond - 1).UnixMilli()

@@ -55,6 +55,7 @@ type reply struct {
 type result struct {
 	ID      string `json:"id"`
 	Status  string `json:"status"`
+	Batch   string `json:"batch"`
 	Code    string `json:"code"`
 	Message string `json:"message"`
 }

@@ -62,7 +62,7 @@ func (p *Pending) endTry(sentAt time.Time, answer result, err *Error) bool {
 	}
 	p.trouble = err
 	if err == nil {
-		p.settle(Receipt{ID: orDefault(answer.ID, p.id), Duplicate: answer.Status == "duplicate"}, nil)
+		p.settle(Receipt{ID: orDefault(answer.ID, p.id), Duplicate: answer.Status == "duplicate", Batch: answer.Batch}, nil)
 	} else if !err.mayPass() {
 		// No try can have saved a job that is invalid.
 		p.fail(Error{Code: err.Code, Message: err.Message, mayBeDone: err.Code != codeInvalid && !p.doubtfulSince.IsZero()})

@@ -44,14 +44,18 @@ func startProducer(nodes *nodes, timeout time.Duration) *producer {
 }
 
 func (p *producer) submit(ctx context.Context, job NewJob) *Pending {
-	// The ID is chosen here so that every resend has the same one.
-	if job.ID == "" {
+	// The ID is chosen here so that every resend has the same one. A part's is made from its number.
+	if job.ID == "" && job.Batch == "" {
 		job.ID = randomHex(16)
 	}
-	pending := &Pending{id: job.ID}
+	return p.send(ctx, job.ID, job.encode)
+}
+
+func (p *producer) send(ctx context.Context, id string, encode func() ([]byte, *Error)) *Pending {
+	pending := &Pending{id: id}
 	pending.ctx, pending.cancel = context.WithTimeout(ctx, p.timeout)
 	var err *Error
-	if pending.encoded, err = job.encode(); err != nil {
+	if pending.encoded, err = encode(); err != nil {
 		pending.fail(*err)
 		return pending
 	}

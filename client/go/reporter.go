@@ -2,6 +2,7 @@ package tidewater
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"sync"
 	"time"
@@ -30,9 +31,18 @@ type outcome struct {
 	Permanent     bool   `json:"permanent,omitempty"`
 	LeaseMillis   int64  `json:"lease_ms,omitempty"`
 	PrecedesStart bool   `json:"precedes_start,omitempty"`
+
+	FollowUps        []json.RawMessage `json:"enqueue,omitempty"`
+	SettlesIfRefused bool              `json:"settle_if_refused,omitempty"`
 }
 
-func (o outcome) size() int { return len(o.Result) + len(o.Error) }
+func (o outcome) size() int {
+	size := len(o.Result) + len(o.Error)
+	for _, followUp := range o.FollowUps {
+		size += len(followUp)
+	}
+	return size
+}
 
 // isBulky says whether it may wait for long, behind others of its size.
 func (o outcome) isBulky() bool { return o.size() >= bulkyBytesMin }
@@ -157,7 +167,7 @@ func (l *line) post(batch []report) {
 		items[i] = item.encoded
 	}
 	answer, err := l.nodes.postBatch(context.Background(), "outcomes", items, http.Header{})
-	if err != nil && err.Code == codeTooLarge && len(batch) > 1 {
+	if err != nil && (err.Code == codeTooLarge || err.Code == codeInvalid) && len(batch) > 1 {
 		l.post(batch[:len(batch)/2])
 		l.post(batch[len(batch)/2:])
 		return

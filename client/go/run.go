@@ -22,6 +22,9 @@ type delivery struct {
 	Attempt  int               `json:"attempt"`
 	OrderKey string            `json:"order_key"`
 	Sequence int64             `json:"sequence"`
+	Batch    string            `json:"batch"`
+	Part     int               `json:"part"`
+	Progress *Progress         `json:"progress"`
 
 	Lease             string `json:"lease"`
 	LeaseMillis       int64  `json:"lease_ms"`
@@ -37,6 +40,7 @@ func (d *delivery) job() *Job {
 		ID: d.ID, Queue: d.Queue, Type: d.Type, Tenant: d.Tenant, Priority: orDefault(d.Priority, Normal),
 		Payload: append(d.Bytes, d.Text...), Headers: d.Headers,
 		Attempt: d.Attempt, OrderKey: d.OrderKey, Sequence: d.Sequence,
+		Batch: d.Batch, Part: d.Part, Progress: d.Progress,
 	}
 }
 

@@ -1,42 +1,17 @@
 import { randomUUID } from 'node:crypto';
+import { BatchWriter } from './batch-writer.js';
 import { Batcher } from './batcher.js';
 import { NotDone, TidewaterError } from './errors.js';
+import { formOf, type NewJob, type Receipt } from './new-job.js';
 import { type Access, Nodes } from './nodes.js';
 import { Outcomes } from './outcomes.js';
 import { Removals, refuseUnknown, type Selection, type StoredJob } from './removals.js';
-import type { Handler, Priority } from './run.js';
 import { Standby } from './standby.js';
-import { withTrace } from './trace.js';
-import { Worker, type WorkerOptions } from './worker.js';
+import { type Handlers, Worker, type WorkerOptions } from './worker.js';
 
 export interface ClientOptions extends Access {
   /** How long a call is tried. The default is a minute. */
   timeoutMs?: number;
-}
-
-export interface NewJob {
-  type: string;
-  payload?: string | Uint8Array;
-  /** While a job with this ID is unfinished, enqueuing it again makes no second one. */
-  id?: string;
-  queue?: string;
-  delayMs?: number;
-  dueAt?: Date;
-  expiresInMs?: number;
-  ifRunning?: 'run_again';
-  /** Within a type, tenants with due jobs take turns. */
-  tenant?: string;
-  priority?: Priority;
-  /** A queue's jobs with one key start in the order in which they were saved, one at a time. */
-  orderKey?: string;
-  headers?: Record<string, string>;
-}
-
-export interface Receipt {
-  /** It includes any order key. */
-  id: string;
-  /** Both mean that the job is saved. */
-  status: 'saved' | 'duplicate';
 }
 
 /** Where an ID is. A receipt's ID needs no `orderKey`. */
@@ -70,20 +45,29 @@ export class Tidewater {
 
   /** Resolves once the job is saved, and rejects with `NotDone` or `Unknown`. */
   async enqueue(job: NewJob): Promise<Receipt> {
-    // The ID is chosen here so that every resend has the same one.
-    const id = job.id ?? randomUUID();
+    // The ID is chosen here so that every resend has the same one. A part's is made from its number.
+    const id = job.id ?? (job.batch ? undefined : randomUUID());
     try {
       this.#checkOpen();
-      const result = await this.#jobs.send(formOf(id, job));
-      return { id: result.id ?? id, status: result.status as Receipt['status'] };
+      const { id: wholeId, status, batch } = (await this.#jobs.send(formOf(id, job))) as Receipt;
+      return { id: wholeId ?? id, status, ...(batch && { batch }) };
     } catch (error) {
       if (error instanceof TidewaterError) error.jobId = id;
       throw error;
     }
   }
 
+  /** Saves a batch's final job, and gives the writer of its parts. Without `parts`, the writer counts them. */
+  async batch(finalJob: NewJob): Promise<BatchWriter> {
+    const receipt = await this.enqueue({ ...finalJob, parts: finalJob.parts ?? 'open' });
+    return new BatchWriter(this, receipt, async (batch, parts) => {
+      this.#checkOpen();
+      await this.#jobs.send({ batch, parts });
+    });
+  }
+
   /** Starts a worker, with a handler for each of its types or one for every type. */
-  work(handlers: Handler | Record<string, Handler>, options: WorkerOptions = {}): Worker {
+  work(handlers: Handlers, options: WorkerOptions = {}): Worker {
     if (this.#closing) throw new NotDone('closed', 'the client is closed');
     const worker: Worker = new Worker(this.#nodes, this.#outcomes, this.#standby, handlers, options, () => this.#workers.delete(worker));
     this.#workers.add(worker);
@@ -140,25 +124,4 @@ function scopeOf(queue?: string | null, orderKey?: string | null): Record<string
   // A node would take it for every queue.
   if (queue === '') throw new NotDone('invalid', 'queue must not be empty');
   return { queue: queue ?? 'default', ...(orderKey !== undefined && orderKey !== null && { order_key: orderKey }) };
-}
-
-function formOf(id: string, job: NewJob): object {
-  const { id: _, type, queue, payload, delayMs, dueAt, expiresInMs, ifRunning, orderKey, tenant, priority, headers, ...unknown } = job;
-  refuseUnknown(unknown);
-  const numbers = {
-    delay_ms: wholeMs('delay_ms', delayMs),
-    due_at_ms: wholeMs('due_at_ms', dueAt?.getTime()),
-    expires_in_ms: wholeMs('expires_in_ms', expiresInMs),
-  };
-  // JSON would write a Map or a Headers as an empty object.
-  const pairs = headers && Symbol.iterator in Object(headers) ? Object.fromEntries(headers as unknown as Map<string, string>) : headers;
-  const body = payload instanceof Uint8Array ? { payload_base64: Buffer.from(payload).toString('base64') } : { payload };
-  return { id, type, queue, tenant, priority, headers: withTrace(pairs), if_running: ifRunning, order_key: orderKey, ...numbers, ...body };
-}
-
-function wholeMs(name: string, value: number | null | undefined): number | undefined {
-  if (value === undefined || value === null) return undefined;
-  // JSON would write it as null, which counts as absent.
-  if (!Number.isFinite(value)) throw new NotDone('invalid', `${name} must be a number, got ${value}`);
-  return Math.ceil(value);
 }

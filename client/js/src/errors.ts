@@ -44,6 +44,8 @@ export interface Outcome {
   precedes_start?: boolean;
   result?: string;
   result_base64?: string;
+  enqueue?: object[];
+  settle_if_refused?: boolean;
 }
 
 /** Thrown by a handler to say what becomes of its job. Anything else that it throws is retried by the policy. */

@@ -20,7 +20,8 @@ const TIMEOUT_MS_MIN = 60_000;
 /** Two thirds of a lease are left when an outcome is sent, so its copy is still in time. */
 export const patienceFor = (leaseMs: number): number => leaseMs / 4;
 
-const sizeOf = ({ result, result_base64, error }: Outcome): number => (result ?? result_base64 ?? error ?? '').length;
+const sizeOf = ({ result, result_base64, error, enqueue }: Outcome): number =>
+  (result ?? result_base64 ?? error ?? '').length + (enqueue ? JSON.stringify(enqueue).length : 0);
 
 /** The share of the backlog that one lease's renewals take up. */
 const weightOfRenewals = (leaseMs: number): number => Math.floor((BACKLOG_CHARS_MAX * 3000) / (leaseMs * BACKLOG_RENEWALS_PER_S_MAX));

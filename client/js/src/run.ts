@@ -1,6 +1,7 @@
 import { inspect, types } from 'node:util';
 import { JobFailure, type Outcome } from './errors.js';
 import { FRESH_MS, Freshness } from './freshness.js';
+import { formOf, type NewJob } from './new-job.js';
 import { isBulky, type Outcomes } from './outcomes.js';
 import { COVER_END, LEASE_END } from './standby.js';
 import { admit, endTurn } from './suspects.js';
@@ -20,6 +21,14 @@ const UNSEEN: Outcome = { action: 'release', precedes_start: true };
 /** Higher ones go first within a type and within a shared limit. */
 export type Priority = 'high' | 'normal' | 'low';
 
+/** How a batch's parts have ended. */
+export interface Progress {
+  readonly parts: number;
+  readonly completed: number;
+  readonly dead: number;
+  readonly cancelled: number;
+}
+
 export interface Job {
   readonly id: string;
   readonly queue: string;
@@ -35,6 +44,11 @@ export interface Job {
   readonly orderKey: string | undefined;
   /** Rises with each job of an order key, so a store can reject a stale worker's write. */
   readonly sequence: number | undefined;
+  /** Of a part: its batch's handle, and its number. */
+  readonly batch: string | undefined;
+  readonly part: number | undefined;
+  /** Of a batch's final job. */
+  readonly progress: Progress | undefined;
   /**
    * Aborted when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended.
    * Returning after that does not complete the job.
@@ -42,6 +56,10 @@ export interface Job {
   readonly signal: AbortSignal;
   /** Sets what a look-up shows under `keep_finished_ms` once the job is complete. Over 64 KiB, it throws a permanent failure. */
   setResult(result: string | Uint8Array): void;
+  /** Adds a job that is saved exactly once, in the step that completes this one. It takes no `id` or `orderKey`. */
+  thenEnqueue(followUp: NewJob): void;
+  /** For a bulk handler: this job ends as if its handler had thrown the error, whatever the call does. */
+  setFailure(error: unknown): void;
 }
 
 export type Handler = (job: Job) => unknown;
@@ -54,6 +72,9 @@ export interface Delivery extends Pick<Job, 'id' | 'queue' | 'type' | 'attempt'>
   headers?: Record<string, string>;
   order_key?: string;
   sequence?: number;
+  batch?: string;
+  part?: number;
+  progress?: Progress;
   lease: string;
   lease_ms: number;
   max_run_ms: number;
@@ -81,6 +102,8 @@ export class Run {
   #watched = false;
   #renewing = false;
   #completion: Outcome = { action: 'complete' };
+  #followUps: object[] | undefined;
+  #failure: Outcome | undefined;
   /** Only a renewal keeps a job from expiring half done. */
   owesStart: boolean;
 
@@ -105,6 +128,11 @@ export class Run {
     const admitted = !this.#stale && admit(this.delivery);
     if (!admitted) this.release();
     return admitted;
+  }
+
+  /** Whether it has its outcome, or has gone back. */
+  get hasEnded(): boolean {
+    return this.#ended;
   }
 
   /** Whether it may start now, with no `check`. */
@@ -140,7 +168,7 @@ export class Run {
     let outcome: Outcome;
     try {
       if (types.isGeneratorObject(await handler(this.#job()))) throw new TypeError('a handler must not be a generator');
-      outcome = this.#completion;
+      outcome = this.#followUps ? { ...this.#completion, enqueue: this.#followUps, settle_if_refused: true } : this.#completion;
     } catch (thrown) {
       outcome = outcomeOf(thrown);
     }
@@ -148,7 +176,7 @@ export class Run {
     // A handler that blocks keeps the timer from firing.
     if (!this.#ended && performance.now() > overrunsAt) this.#overran();
     // A handler that was told to stop may have ended with its work half done.
-    this.#end(this.#watched && this.#abort.signal.aborted ? { action: 'release' } : outcome);
+    this.#end(this.#watched && this.#abort.signal.aborted ? { action: 'release' } : (this.#failure ?? outcome));
   }
 
   /** Gives the job back uncharged, whatever its handler goes on to do. */
@@ -181,6 +209,16 @@ export class Run {
       headers,
       orderKey: this.delivery.order_key,
       sequence: this.delivery.sequence,
+      batch: this.delivery.batch,
+      part: this.delivery.part,
+      progress: this.delivery.progress,
+      thenEnqueue: (followUp) => {
+        // What JSON cannot write must fail the handler, and not the outcome.
+        this.#followUps = [...(this.#followUps ?? []), JSON.parse(JSON.stringify(formOf(followUp.id, followUp)))];
+      },
+      setFailure: (error) => {
+        this.#failure = outcomeOf(error);
+      },
       setResult: (result) => {
         this.#completion = completionWith(result);
       },

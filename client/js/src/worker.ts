@@ -1,5 +1,6 @@
 import { hostname } from 'node:os';
 import { setImmediate as nextTurn, setTimeout as sleep } from 'node:timers/promises';
+import { type BulkHandler, Gathering } from './bulk.js';
 import { NotDone } from './errors.js';
 import { mayPass, type Nodes, pauseMs } from './nodes.js';
 import type { Outcomes } from './outcomes.js';
@@ -16,11 +17,14 @@ const OWN_NAME = `${process.pid}@${hostname()}`.slice(0, 64);
 /** A job of any of these may crash the process, so the cluster must not blame one queue's alone. */
 const queues = new Set<string>();
 
+/** One handler for every type, or one for each of the worker's types. */
+export type Handlers = Handler | Record<string, Handler | BulkHandler>;
+
 export interface WorkerOptions {
   queue?: string;
   /** For the list of workers. The default is the process's ID and its host. */
   name?: string;
-  /** Jobs that run at once. The default is 16. */
+  /** Jobs that run at once. The default is 16, and twice each bulk handler's `max`. */
   slots?: number;
   /** How long a job stays with this worker if it goes silent. The default is the policy's. */
   leaseMs?: number;
@@ -56,6 +60,7 @@ export class Worker {
 
   readonly #closing = new AbortController();
   readonly #runs = new Set<Run>();
+  readonly #gatherings = new Map<string, Gathering>();
   readonly #slots: number;
   readonly #warn: (error: Error) => void;
   #grace: NodeJS.Timeout | undefined;
@@ -66,12 +71,18 @@ export class Worker {
     private readonly nodes: Nodes,
     private readonly outcomes: Outcomes,
     private readonly standby: Standby,
-    private readonly handlers: Handler | Record<string, Handler>,
+    private readonly handlers: Handlers,
     private readonly options: WorkerOptions,
     forget: () => void,
   ) {
-    this.#slots = options.slots ?? 16;
-    if (!(this.#slots >= 1)) throw new NotDone('invalid', `slots must be at least 1, got ${this.#slots}`);
+    for (const [type, handler] of typeof handlers === 'function' ? [] : Object.entries(handlers)) {
+      if (typeof handler !== 'function') this.#gatherings.set(type, new Gathering(handler, this.#closing.signal));
+    }
+    const callSizes = [...this.#gatherings.values()].map(({ max }) => max);
+    // One call fills while another runs.
+    this.#slots = options.slots ?? callSizes.reduce((sum, max) => sum + 2 * max, 16);
+    const least = Math.max(1, ...callSizes);
+    if (!(this.#slots >= least)) throw new NotDone('invalid', `slots must be at least ${least}, got ${this.#slots}`);
     queues.add(options.queue ?? 'default');
     this.#warn = (error) => void tell(options.onWarning ?? log, error);
     standby.start(this.#warn);
@@ -96,7 +107,7 @@ export class Worker {
         continue;
       }
       try {
-        await this.#start(await this.#poll());
+        await this.#start(this.#gather(await this.#poll()));
         failures = 0;
         // Quick handlers end meanwhile, so the next poll asks for their slots too.
         await nextTurn();
@@ -122,6 +133,12 @@ export class Worker {
     });
     const covers = this.standby.cover((jobs as Delivery[]).map((each) => ({ lease: each.lease, extensionMs: extensionOf(each) })));
     return covers.map((cover, i) => this.#hold(jobs[i] as Delivery, sentAt, cover));
+  }
+
+  /** Hands the jobs of bulk handlers to their gatherings, and gives the others. */
+  #gather(runs: Run[]): Run[] {
+    for (const run of runs) this.#gatherings.get(run.delivery.type)?.add(run);
+    return runs.filter((run) => !this.#gatherings.has(run.delivery.type));
   }
 
   /** Handlers that block take turns with the renewals of the jobs that wait behind them. */

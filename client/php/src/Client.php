@@ -12,15 +12,15 @@ use Tidewater\Internal\Nodes;
 final class Client
 {
     private readonly Nodes $nodes;
-    private readonly ?Fence $fence;
+    private readonly Fence $fence;
 
     /**
      * @param string|list<string> $servers the HTTP addresses of several nodes, in a list or separated by commas
      * @param ?string $caFile the authority that signed the nodes' certificates. With it, nothing is sent in clear
      * @param float $timeout the seconds for which a call is tried
-     * @param bool $longLived numbers the jobs, so that a resend makes no second job even if the first has finished.
-     *     It is off because shards remember only so many such clients: one for each web request would crowd out all
-     *     others. Turn it on in a daemon or a long script. See journal/ruby-and-php-clients.md.
+     * @param bool $longLived spares the shards a record on disk for each job, by which they know its resends. They
+     *     keep the client in memory instead. It is off because they have room for only so many: one for each web
+     *     request would crowd out all others. Turn it on in a daemon. See journal/ruby-and-php-clients.md.
      */
     public function __construct(
         string|array $servers,
@@ -33,7 +33,7 @@ final class Client
             throw new NotDone('invalid', "timeout must be above 0, got $timeout");
         }
         $this->nodes = new Nodes(is_string($servers) ? explode(',', $servers) : $servers, $token, $caFile);
-        $this->fence = $longLived ? new Fence() : null;
+        $this->fence = new Fence($longLived);
     }
 
     /**
@@ -43,7 +43,7 @@ final class Client
      */
     public function enqueue(Job $job): Receipt
     {
-        [$result] = $this->send($job);
+        [$result] = $this->send([$job->jsonSerialize()]);
         return $result instanceof Receipt ? $result : throw $result;
     }
 
@@ -56,14 +56,27 @@ final class Client
      */
     public function enqueueAll(iterable $jobs): array
     {
-        $results = $this->send(...iterator_to_array($jobs, false));
+        $results = $this->send(array_map(fn (Job $job) => $job->jsonSerialize(), iterator_to_array($jobs, false)));
         $failures = array_filter($results, fn (object $result): bool => $result instanceof Failure);
         return $failures ? throw new NotAllSaved($results) : $results;
     }
 
-    /** @return list<Receipt|NotDone|Unknown> */
-    private function send(Job ...$jobs): array
+    /**
+     * Saves a batch's final job, and gives the writer of its parts. Without `parts`, the writer counts them.
+     *
+     * @throws NotDone|Unknown
+     */
+    public function batch(Job $finalJob): BatchWriter
     {
-        return (new Enqueue($this->nodes, $this->fence, $jobs, $this->timeout))->run();
+        return new BatchWriter($this->send(...), $finalJob->jsonSerialize());
+    }
+
+    /**
+     * @param list<array<string, mixed>> $forms jobs as the HTTP API takes them
+     * @return list<Receipt|NotDone|Unknown>
+     */
+    private function send(array $forms): array
+    {
+        return (new Enqueue($this->nodes, $this->fence, $forms, $this->timeout))->run();
     }
 }

@@ -10,10 +10,15 @@ final class Job implements \JsonSerializable
     /** While a job with this ID is unfinished, enqueuing it again makes no second one. */
     public readonly string $id;
 
+    private readonly bool $isNamed;
+
     /**
      * @param string $payload text or any bytes
      * @param bool $runAgain give the unfinished job with this ID this payload, and run it again if it has started
      * @param array<string, string> $headers
+     * @param ?float $maxDelay with $runAgain: edits put it off no later than so long after the first that has not run
+     * @param ?int $parts makes it a batch's final job, which awaits so many parts. Client::batch numbers them for you
+     * @param bool $afterFinished a final job runs however its parts ended. Otherwise all must be completed
      */
     public function __construct(
         public readonly string $type,
@@ -28,9 +33,25 @@ final class Job implements \JsonSerializable
         public readonly ?string $orderKey = null,
         public readonly bool $runAgain = false,
         public readonly array $headers = [],
+        public readonly ?float $maxDelay = null,
+        public readonly ?int $parts = null,
+        public readonly bool $afterFinished = false,
+        public readonly ?float $partsTimeout = null,
     ) {
         // The ID is chosen here so that every resend has the same one.
         $this->id = $id ?? bin2hex(random_bytes(16));
+        $this->isNamed = $id !== null;
+    }
+
+    /**
+     * A part's ID is made from its number, so it leaves out a generated one.
+     *
+     * @internal
+     * @return array<string, mixed>
+     */
+    public function asPart(string $batch, int $part): array
+    {
+        return [...$this->jsonSerialize(), 'id' => $this->isNamed ? $this->id : null, ...compact('batch', 'part')];
     }
 
     /** @return array<string, mixed> the job as the HTTP API takes it */
@@ -52,6 +73,10 @@ final class Job implements \JsonSerializable
             'order_key' => $this->orderKey,
             'if_running' => $this->runAgain ? 'run_again' : null,
             'headers' => $this->headers ? (object) $this->headers : null,
+            'max_delay_ms' => $this->maxDelay === null ? null : ceil($this->maxDelay * 1000),
+            'parts' => $this->parts,
+            'after' => $this->afterFinished ? 'finished' : null,
+            'parts_timeout_ms' => $this->partsTimeout === null ? null : ceil($this->partsTimeout * 1000),
         ];
         return array_filter($form, fn (mixed $value): bool => $value !== null);
     }

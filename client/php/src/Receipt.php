@@ -10,8 +10,12 @@ final class Receipt
     /**
      * @param string $id it includes any order key
      * @param bool $isDuplicate whether a job with this ID was there already, perhaps from an earlier try
+     * @param ?string $batch the handle of a final job's batch
      */
-    public function __construct(public readonly string $id, public readonly bool $isDuplicate)
-    {
+    public function __construct(
+        public readonly string $id,
+        public readonly bool $isDuplicate,
+        public readonly ?string $batch = null,
+    ) {
     }
 }

@@ -6,7 +6,10 @@ require 'openssl'
 require 'securerandom'
 require 'socket'
 
+require_relative 'tidewater/batch_writer'
 require_relative 'tidewater/batcher'
+require_relative 'tidewater/bulk'
+require_relative 'tidewater/bulk_call'
 require_relative 'tidewater/cancellation'
 require_relative 'tidewater/client'
 require_relative 'tidewater/clock'
@@ -25,6 +28,6 @@ require_relative 'tidewater/worker'
 
 # A client of the Tidewater job queue. Begin with {Tidewater::Client}.
 module Tidewater
-  private_constant :Batcher, :Cancellation, :Clock, :Fence, :Forms, :Freshness
+  private_constant :Batcher, :BulkCall, :Cancellation, :Clock, :Fence, :Forms, :Freshness
   private_constant :Node, :Nodes, :Outcomes, :Run, :Suspects
 end

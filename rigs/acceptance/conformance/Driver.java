@@ -7,6 +7,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The Java client's part in the conformance tests. Conformance.java describes the commands. */
@@ -25,6 +26,14 @@ public final class Driver {
           .lease(Duration.ofMillis(second))
           .grace(Duration.ofMillis(Integer.parseInt(args[5])))
           .on("t", Driver::handle)
+          .start()
+          .join();
+    } else if (args[0].equals("bulk")) {
+      Runtime.getRuntime().addShutdownHook(new Thread(client::close));
+      client
+          .worker(args[2])
+          .lease(Duration.ofMillis(Integer.parseInt(args[5])))
+          .onBulk("t", first, Duration.ofMillis(second), Driver::handleAll)
           .start()
           .join();
     } else {
@@ -49,6 +58,19 @@ public final class Driver {
       }
     }
     CompletableFuture.allOf(results).join();
+  }
+
+  private static void handleAll(List<LeasedJob> jobs) {
+    System.out.println("call " + jobs.size());
+    for (LeasedJob job : jobs) {
+      System.out.println("start " + job.id() + " " + job.attempt());
+      if (job.id().equals("dies")) {
+        job.setFailure(JobFailure.permanent("its own"));
+      }
+    }
+    if (jobs.stream().anyMatch(job -> job.id().equals("throws"))) {
+      throw JobFailure.permanent("the call's");
+    }
   }
 
   private static void handle(LeasedJob job) throws InterruptedException {

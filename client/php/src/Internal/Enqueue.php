@@ -5,7 +5,6 @@ declare(strict_types=1);
 namespace Tidewater\Internal;
 
 use Tidewater\Failure;
-use Tidewater\Job;
 use Tidewater\NotDone;
 use Tidewater\Receipt;
 use Tidewater\Unknown;
@@ -44,15 +43,15 @@ final class Enqueue
     private readonly int $firstSerial;
     private string $trouble = '';
 
-    /** @param list<Job> $jobs */
+    /** @param list<array<string, mixed>> $jobs as the HTTP API takes them */
     public function __construct(
         private readonly Nodes $nodes,
-        private readonly ?Fence $fence,
+        private readonly Fence $fence,
         private readonly array $jobs,
         float $timeout,
     ) {
         $this->deadline = Clock::now() + $timeout;
-        $this->firstSerial = $fence?->reserve(count($jobs)) ?? 0;
+        $this->firstSerial = $fence->reserve(count($jobs));
         foreach ($jobs as $i => $job) {
             try {
                 $this->open[$i] = json_encode($job, self::JSON_FLAGS);
@@ -127,12 +126,12 @@ final class Enqueue
         try {
             $results = $this->nodes->enqueue(
                 array_values($batch),
-                $this->fence?->headersFor(
+                $this->fence->headersFor(
                     array_map(fn (int $i): int => $this->firstSerial + $i, $places),
                     count(array_intersect_key($batch, $this->doubtedAt)),
-                ) ?? [],
+                ),
                 $this->deadline,
-                fn (Response $response) => $this->fence?->learn($response->headers['tidewater-time'] ?? ''),
+                fn (Response $response) => $this->fence->learn($response->headers['tidewater-time'] ?? ''),
             );
             $verdicts = array_map(self::verdictOf(...), $results);
         } catch (Failure $failure) {
@@ -152,7 +151,7 @@ final class Enqueue
     {
         $status = $result['status'] ?? 'unknown';
         return match ($status) {
-            'saved', 'duplicate' => new Receipt($result['id'], $status === 'duplicate'),
+            'saved', 'duplicate' => new Receipt($result['id'], $status === 'duplicate', $result['batch'] ?? null),
             'invalid', 'quota_exhausted' => new NotDone($result['code'] ?? $status, $result['message'] ?? $status),
             default => new Unknown('unavailable', $result['message'] ?? 'a job had no result'),
         };
@@ -179,7 +178,7 @@ final class Enqueue
     private function refuse(int $i, string $reason, string $message): void
     {
         $kind = isset($this->doubtedAt[$i]) && $reason !== 'invalid' ? Unknown::class : NotDone::class;
-        $this->settle($i, new $kind($reason, $message, $this->jobs[$i]->id));
+        $this->settle($i, new $kind($reason, $message, $this->jobs[$i]['id'] ?? null));
     }
 
     private function settle(int $i, Receipt|NotDone|Unknown $result): void

@@ -17,7 +17,7 @@ final class Fence
     private bool $inDoubt = false;
     private float $clockOffset;
 
-    public function __construct()
+    public function __construct(private readonly bool $isLongLived)
     {
         $this->clockOffset = microtime(true) - Clock::now();
     }
@@ -54,6 +54,7 @@ final class Fence
             'Tidewater-Serials' => implode(',', $steps),
             'Tidewater-Time' => (int) ((Clock::now() + $this->clockOffset) * 1000),
             ...($this->inDoubt ? ['Tidewater-Resent' => $resent] : []),
+            ...($this->isLongLived ? [] : ['Tidewater-Short-Lived' => 'true']),
         ];
     }
 

@@ -1,35 +1,28 @@
 from __future__ import annotations
 
-import base64
 import os
 import socket
 import ssl
 import threading
 import uuid
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
-from dataclasses import dataclass
 from datetime import datetime
-from typing import Literal
+from typing import TYPE_CHECKING
 
+from ._batch_writer import BatchWriter
 from ._batcher import Batcher
 from ._callbacks import Callbacks, Pending
 from ._errors import Json, NotDone, TidewaterError, millis
+from ._new_job import JobOptions, Receipt, form_of
 from ._nodes import Nodes, url_of
 from ._outcomes import Outcomes
 from ._removals import Removals
-from ._run import Handler, Priority
 from ._standby import Standby
-from ._trace import with_trace
-from ._worker import Worker
+from ._worker import Handlers, Worker
 
-
-@dataclass(frozen=True)
-class Receipt:
-    """Either status means that the job is saved. The ID includes any order key."""
-
-    id: str
-    status: Literal["saved", "duplicate"]
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 
 def _scope(queue: str | None, order_key: str | None) -> dict[str, str]:
@@ -78,74 +71,25 @@ class Tidewater:
         self._parts = self._new_parts()
         self._locks_by_pid: dict[int, threading.Lock] = {}
 
-    def enqueue(
-        self,
-        type: str,
-        payload: str | bytes = "",
-        *,
-        id: str | None = None,
-        queue: str = "default",
-        delay: float | None = None,
-        due_at: datetime | None = None,
-        expires_in: float | None = None,
-        if_running: Literal["run_again"] | None = None,
-        tenant: str | None = None,
-        priority: Priority | None = None,
-        order_key: str | None = None,
-        headers: Mapping[str, str] | None = None,
-    ) -> Receipt:
+    def enqueue(self, type: str, payload: str | bytes = "", **options: Unpack[JobOptions]) -> Receipt:
         """Returns once the job is saved, or raises `NotDone` or `Unknown`. Times are in seconds."""
-        return self.submit(
-            type,
-            payload,
-            id=id,
-            queue=queue,
-            delay=delay,
-            due_at=due_at,
-            expires_in=expires_in,
-            if_running=if_running,
-            tenant=tenant,
-            priority=priority,
-            order_key=order_key,
-            headers=headers,
-        ).result()
+        return self.submit(type, payload, **options).result()
 
-    def submit(
-        self,
-        type: str,
-        payload: str | bytes = "",
-        *,
-        id: str | None = None,
-        queue: str = "default",
-        delay: float | None = None,
-        due_at: datetime | None = None,
-        expires_in: float | None = None,
-        if_running: Literal["run_again"] | None = None,
-        tenant: str | None = None,
-        priority: Priority | None = None,
-        order_key: str | None = None,
-        headers: Mapping[str, str] | None = None,
-    ) -> Future[Receipt]:
+    def submit(self, type: str, payload: str | bytes = "", **options: Unpack[JobOptions]) -> Future[Receipt]:
         """The same without waiting, except while 64 MiB of jobs await their results."""
-        # The ID is chosen here so that every resend has the same one.
-        job_id = str(uuid.uuid4()) if id is None else id
-        if due_at and due_at.tzinfo is None:
-            raise NotDone("invalid", "due_at must have a time zone", job_id)
-        job = {
-            "id": job_id,
-            "type": type,
-            "queue": queue,
-            "payload": None if isinstance(payload, bytes) else payload,
-            "payload_base64": base64.b64encode(payload).decode() if isinstance(payload, bytes) else None,
-            "delay_ms": millis(delay),
-            "due_at_ms": millis(due_at.timestamp()) if due_at else None,
-            "expires_in_ms": millis(expires_in),
-            "if_running": if_running,
-            "tenant": tenant,
-            "priority": priority,
-            "order_key": order_key,
-            "headers": with_trace(headers or {}) or None,
-        }
+        # The ID is chosen here so that every resend has the same one. A part's is made from its number.
+        if options.get("id") is None and options.get("batch") is None:
+            options["id"] = str(uuid.uuid4())
+        return self._send(form_of(type, payload, options))
+
+    def batch(self, type: str, payload: str | bytes = "", **options: Unpack[JobOptions]) -> BatchWriter:
+        """Saves a batch's final job, and gives the writer of its parts. Without `parts`, the writer counts them."""
+        if options.get("parts") is None:
+            options["parts"] = "open"
+        return BatchWriter(self, self.enqueue(type, payload, **options), self._send)
+
+    def _send(self, form: Json) -> Future[Receipt]:
+        job_id = form.get("id")
         parts = self._own_parts()
         receipt: Future[Receipt] = Pending(parts.callbacks)
 
@@ -154,24 +98,25 @@ class Tidewater:
                 result.job_id = job_id
                 receipt.set_exception(result)
             else:
-                receipt.set_result(Receipt(result.get("id", job_id), result["status"]))
+                receipt.set_result(Receipt(result.get("id", job_id), result["status"], result.get("batch")))
 
-        parts.jobs.send({name: value for name, value in job.items() if value is not None}, done)
+        parts.jobs.send(form, done)
         return receipt
 
     def work(
         self,
-        handlers: Handler | Mapping[str, Handler],
+        handlers: Handlers,
         *,
         queue: str = "default",
         name: str | None = None,
-        slots: int = 16,
+        slots: int | None = None,
         lease: float | None = None,
         grace: float = 30,
     ) -> Worker:
         """Starts a worker, with a handler for each of its types or one for every type.
 
         `name` is for the list of workers, and by default the process's ID and its host.
+        `slots` is how many jobs it holds at once, by default 16 and twice the `max` of each `Bulk`.
         `lease` is how long a job stays with this worker if it goes silent, by default the policy's.
         `grace` is how long closing lets running jobs go on before it gives them back.
         """

@@ -126,7 +126,9 @@ class Nodes:
                 return reply
             case {"error": {"code": "bound_required", "message": str(message), "to_ms": int(to_ms)}}:
                 raise BoundRequired(message, to_ms)
-            case {"error": {"code": "bound_partial", "message": str(message), "to_ms": int(to_ms), "cursor": str(cursor)}}:
+            case {
+                "error": {"code": "bound_partial", "message": str(message), "to_ms": int(to_ms), "cursor": str(cursor)}
+            }:
                 raise BoundRequired(message, to_ms, cursor)
             case {"error": {"code": str(code), "message": str(message)}}:
                 raise (Unknown if undecided else NotDone)(code, message)

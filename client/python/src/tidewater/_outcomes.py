@@ -1,5 +1,6 @@
 from __future__ import annotations
 
+import json
 import threading
 from collections.abc import Callable
 
@@ -27,7 +28,8 @@ TIMEOUT_S_MIN = 60
 
 
 def _size_of(outcome: Json) -> int:
-    return len(outcome.get("result_base64") or outcome.get("error") or "")
+    follow_ups = json.dumps(outcome["enqueue"]) if "enqueue" in outcome else ""
+    return len(outcome.get("result_base64") or outcome.get("error") or "") + len(follow_ups)
 
 
 def _weight_of_renewals(lease_ms: int) -> int:

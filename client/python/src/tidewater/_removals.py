@@ -56,7 +56,7 @@ class Removals:
         from_ms, to_ms = _time_ms("since", since, 0), _time_ms("before", before, AFTER_EVERY_JOB_MS)
         bound = self._bound(path, counted, names)
         to_ms = min(to_ms, bound.to_ms)
-        jobs = {**names, "from_ms": from_ms, "to_ms": to_ms, "run_ms": millis(min(RUN_S, self._timeout / 4))}
+        jobs: Json = {**names, "from_ms": from_ms, "to_ms": to_ms, "run_ms": millis(min(RUN_S, self._timeout / 4))}
         if bound.cursor:
             jobs["cursor"] = bound.cursor
         name, steps, count = secrets.token_hex(8), 0, 0

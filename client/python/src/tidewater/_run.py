@@ -3,6 +3,7 @@ from __future__ import annotations
 import base64
 import contextlib
 import inspect
+import json
 import logging
 import math
 import threading
@@ -12,14 +13,18 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Literal
+from typing import TYPE_CHECKING
 
 from ._errors import JobFailure, Json, NotDone, TidewaterError
 from ._freshness import FRESH_S, Freshness
 from ._lease_table import Cover
+from ._new_job import JobOptions, Priority, form_of
 from ._outcomes import Outcomes, is_bulky
 from ._standby import Standby
 from ._suspects import end_turn
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
 
 LOG = logging.getLogger("tidewater")
 
@@ -31,7 +36,15 @@ EXTENSION_MS_MAX = 12 * 3_600_000
 
 RESULT_BYTES_MAX = 64 << 10
 
-Priority = Literal["high", "normal", "low"]
+
+@dataclass(frozen=True)
+class Progress:
+    """How a batch's parts have ended."""
+
+    parts: int
+    completed: int
+    dead: int
+    cancelled: int
 
 
 @dataclass(frozen=True)
@@ -39,6 +52,7 @@ class Job:
     """`cancelled` is set when the lease is lost, `max_run_ms` has passed, or a shutdown's grace has ended.
 
     Returning after that does not complete the job. `sequence` rises with each job of an order key.
+    A part has its `batch` and its number, and a batch's final job has `progress`.
     """
 
     id: str
@@ -52,7 +66,11 @@ class Job:
     priority: Priority = "normal"
     order_key: str | None = None
     sequence: int | None = None
-    _result: Json = field(default_factory=dict, init=False, repr=False, compare=False)
+    batch: str | None = None
+    part: int | None = None
+    progress: Progress | None = None
+    _completion: Json = field(default_factory=dict, init=False, repr=False, compare=False)
+    _failure: Json = field(default_factory=dict, init=False, repr=False, compare=False)
 
     @property
     def text(self) -> str:
@@ -66,7 +84,19 @@ class Job:
             raise JobFailure.permanent("result must be bytes or valid Unicode") from None
         if len(data) > RESULT_BYTES_MAX:
             raise JobFailure.permanent(f"result must be at most {RESULT_BYTES_MAX} bytes, got {len(data)}")
-        self._result["result_base64"] = base64.b64encode(data).decode()
+        self._completion["result_base64"] = base64.b64encode(data).decode()
+
+    def then_enqueue(self, type: str, payload: str | bytes = "", **options: Unpack[JobOptions]) -> None:
+        """Adds a job that is saved exactly once, in the step that completes this one. It takes no `id` or order key."""
+        # What JSON cannot write must fail the handler, and not the outcome.
+        follow_up = json.loads(json.dumps(form_of(type, payload, options), allow_nan=False))
+        self._completion.setdefault("enqueue", []).append(follow_up)
+        self._completion["settle_if_refused"] = True
+
+    def set_failure(self, error: BaseException) -> None:
+        """For a `Bulk` handler: this job ends as if its handler had raised the error, whatever the call does."""
+        self._failure.clear()
+        self._failure.update(_outcome_of(error))
 
 
 Handler = Callable[[Job], object]
@@ -107,6 +137,9 @@ class Run:
             delivery.get("priority", "normal"),
             delivery.get("order_key"),
             delivery.get("sequence"),
+            delivery.get("batch"),
+            delivery.get("part"),
+            _progress_of(delivery["progress"]) if "progress" in delivery else None,
         )
         self._lease: str = delivery["lease"]
         self._extension_ms: int = min(delivery["lease_ms"], EXTENSION_MS_MAX)
@@ -120,35 +153,40 @@ class Run:
         self._starts: bool | None = None
         self._renewing = False
         self._stale = False
-        self._owes_start = bool(delivery.get("expires"))
+        self.owes_start = bool(delivery.get("expires"))
         self._freshness = Freshness(sent_at, delivery.get("start_within_ms", math.inf) / 1000)
         self._has_deadline = "start_within_ms" in delivery
         self._max_run_s: float = delivery["max_run_ms"] / 1000
         self._renew_at = sent_at + self._extension_ms / 3000
         self._lease_ends_at: float = sent_at + delivery["lease_ms"] / 1000
         self._overrun_at = math.inf
+        # One that waits for a bulk call may do so for longer than its lease.
+        self.renews_before_start = False
+
+    @property
+    def has_ended(self) -> bool:
+        return self._has_outcome.locked()
 
     def handle(self, handler: Handler, watch: Callable[[Run], None]) -> None:
-        """`watch` is called once the run has its times."""
-        if not self._decide_start(self._may_start()):
+        if self.begin(self._may_start(), watch):
+            self.conclude(failure_of(partial(handler, self.job)))
+
+    def begin(self, may_start: bool, watch: Callable[[Run], None]) -> bool:
+        """Gives the job back unless its handler is to be called now. `watch` is called once the run has its times."""
+        if not self._decide_start(may_start):
             end_turn(self._lease)
             self.release()
-            return
+            return False
         self._overrun_at = time.monotonic() + self._max_run_s
         self._cover = self._standby.cover(self._lease, self._extension_ms, self._lease_ends_at, self._overrun_at)
         if self._is_reported:  # It was given back just now.
             self._cover.end()
         watch(self)
-        try:
-            result = handler(self.job)
-            if inspect.isawaitable(result):
-                raise TypeError("a handler must not be async; call asyncio.run inside it")
-            if inspect.isgenerator(result) or inspect.isasyncgen(result):
-                raise TypeError("a handler must not be a generator")
-            outcome = {"action": "complete", **self.job._result}
-        except BaseException as raised:
-            outcome = _outcome_of(raised)
+        return True
+
+    def conclude(self, failure: Json | None) -> None:
         end_turn(self._lease)
+        outcome = self.job._failure or failure or {"action": "complete", **self.job._completion}
         self._end({"action": "release"} if self._cancelled.seen else outcome)
 
     def release(self) -> None:
@@ -165,9 +203,9 @@ class Run:
             return self._starts
 
     def due_at(self) -> float:
-        """Never before it has started: until then its checks renew the lease, and may yet find it alive."""
+        """Its lease cannot run out before its start, as a check may yet find it alive."""
         if self._overrun_at == math.inf:
-            return math.inf
+            return self._renew_at if self.renews_before_start else math.inf
         if self._has_outcome.locked():
             return self._renew_at
         return min(self._renew_at, self._overrun_at, self._lease_ends_at)
@@ -181,7 +219,7 @@ class Run:
             LOG.error("job %r ran for longer than max_run_ms; its slot is taken until its handler returns", self.job.id)
             self._end({"action": "fail", "error": "it ran for longer than max_run_ms"})
             self.job.cancelled.set()
-        elif running and now >= self._lease_ends_at:
+        elif running and self._overrun_at < math.inf and now >= self._lease_ends_at:
             self._lease_ends_at = math.inf
             self.job.cancelled.set()
         elif now >= self._renew_at:
@@ -191,30 +229,43 @@ class Run:
 
     def _may_start(self) -> bool:
         with contextlib.suppress(NotDone):
-            while not self._has_outcome.locked():
-                if self._freshness.holds():
-                    if not self._owes_start:
-                        return True
-                    self._tell_of_start()
-                    continue
-                asked_at = time.monotonic()
-                if not self._renew().result() or self._freshness.has_expired():
-                    break
-                self._renew_at = asked_at + self._extension_ms / 3000
-                self._freshness.checked(asked_at)
+            while not self.has_ended:
+                if not self.is_fresh():
+                    if not self.check().result():
+                        break
+                elif self.owes_start:
+                    self.tell_of_start().wait(FRESH_S)
+                else:
+                    return True
         return False
 
-    def _tell_of_start(self) -> None:
-        """Only a renewal keeps a job from expiring half done. It leaves first: the handler may end the process."""
-        self._owes_start = False
+    def is_fresh(self) -> bool:
+        return self._freshness.holds()
+
+    def check(self) -> Future[bool]:
+        """Asks the cluster whether the job may still start."""
+        asked_at = time.monotonic()
+        passed: Future[bool] = Future()
+
+        def answered(holds: Future[bool]) -> None:
+            self._renew_at = asked_at + self._extension_ms / 3000
+            self._freshness.checked(asked_at)
+            passed.set_result(holds.result() and not self._freshness.has_expired())
+
+        self._renew().add_done_callback(answered)
+        return passed
+
+    def tell_of_start(self) -> threading.Event:
+        """Only a renewal keeps a job from expiring half done. It must leave first: the handler may crash."""
+        self.owes_start = False
         written = threading.Event()
         self._renew(written)
-        written.wait(FRESH_S)
+        return written
 
     def _renew(self, written: threading.Event | None = None) -> Future[bool]:
         self._renewing = True
         holds: Future[bool] = Future()
-        precedes = {"precedes_start": True} if self._owes_start and self._has_deadline else {}
+        precedes = {"precedes_start": True} if self.owes_start and self._has_deadline else {}
         self._outcomes.send(
             {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms, **precedes},
             self._extension_ms,
@@ -265,6 +316,23 @@ class Run:
     def _warn_if_unconfirmed(self, result: Json | TidewaterError) -> None:
         if isinstance(result, TidewaterError):
             LOG.warning("an outcome of job %r was not confirmed: %s", self.job.id, result)
+
+
+def failure_of(call: Callable[[], object]) -> Json | None:
+    """Calls a handler, and gives the outcome of its failure, if it fails."""
+    try:
+        result = call()
+        if inspect.isawaitable(result):
+            raise TypeError("a handler must not be async; call asyncio.run inside it")
+        if inspect.isgenerator(result) or inspect.isasyncgen(result):
+            raise TypeError("a handler must not be a generator")
+    except BaseException as raised:
+        return _outcome_of(raised)
+    return None
+
+
+def _progress_of(form: Json) -> Progress:
+    return Progress(form["parts"], form["completed"], form["dead"], form["cancelled"])
 
 
 def _outcome_of(raised: BaseException) -> Json:

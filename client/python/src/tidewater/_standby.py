@@ -60,7 +60,7 @@ class Standby:
         self._closed = threading.Event()
 
     def start(self, greet_nodes: Callable[[], None]) -> None:
-        """Returns once the standby needs nothing more of this interpreter. Only Linux shows it whether we are paused."""
+        """Returns once the standby needs nothing more of this interpreter. Only Linux shows it that we are paused."""
         if self._is_started or sys.platform != "linux":
             return
         self._is_started = True

@@ -6,8 +6,10 @@ import threading
 import time
 from collections.abc import Callable, Mapping
 from email.message import Message
+from functools import partial
 from queue import SimpleQueue
 
+from ._bulk import Bulk, Call
 from ._errors import Json, NotDone, TidewaterError
 from ._nodes import Nodes, pause_s
 from ._outcomes import Outcomes
@@ -22,6 +24,8 @@ ROOM_CHECK_S = 0.01
 # A job of any of these may crash the process, so the cluster must not blame one queue's alone.
 _queues: set[str] = set()
 
+Handlers = Handler | Mapping[str, Handler | Bulk]
+
 
 class Worker:
     """Takes jobs while it has free slots, and runs each handler on a thread."""
@@ -31,18 +35,25 @@ class Worker:
         nodes: Nodes,
         outcomes: Outcomes,
         standby: Standby,
-        handlers: Handler | Mapping[str, Handler],
+        handlers: Handlers,
         demand: Json,
-        slots: int,
+        slots: int | None,
         grace: float,
     ) -> None:
-        if slots < 1:
-            raise NotDone("invalid", f"slots must be at least 1, got {slots}")
+        by_type = dict(handlers) if isinstance(handlers, Mapping) else {}
+        self._bulks = {name: each for name, each in by_type.items() if isinstance(each, Bulk)}
+        self._handlers = {name: each for name, each in by_type.items() if not isinstance(each, Bulk)}
+        self._fallback = None if isinstance(handlers, Mapping) else handlers
+        sizes = [bulk.max for bulk in self._bulks.values()]
+        # One call fills while another runs.
+        slots = 16 + 2 * sum(sizes) if slots is None else slots
+        if slots < max(sizes, default=1):
+            raise NotDone("invalid", f"slots must be at least {max(sizes, default=1)}, got {slots}")
         _queues.add(demand["queue"])
         self._nodes = nodes
         self._outcomes = outcomes
         self._standby = standby
-        self._handlers = dict(handlers) if isinstance(handlers, Mapping) else handlers
+        self._filling: dict[str, Call] = {}
         self._demand = {
             **demand,
             "types": list(handlers) if isinstance(handlers, Mapping) else None,
@@ -61,11 +72,12 @@ class Worker:
         self._polls_ended = threading.Event()
         self._closed = threading.Event()
         self._failure: BaseException | None = None
+        # A bulk call has a thread of its own.
+        threads = slots if self._handlers or self._fallback else 0
         try:
             # Jobs are taken last, once all that they need is running.
-            for task in [*[self._handle] * slots, self._renew, self._live, self._take]:
-                # Daemons, so that a handler that never returns cannot keep the process alive.
-                threading.Thread(target=self._or_fail, args=[task], name="tidewater-worker", daemon=True).start()
+            for task in [*[self._handle] * threads, self._renew, self._live, self._take]:
+                self._spawn(task)
         except RuntimeError:  # No thread can be had.
             self._stopping.set()
             self._polls_ended.set()
@@ -77,6 +89,8 @@ class Worker:
         self._stopping.set()
         self._nodes.end_waits()
         with self._freed:
+            for call in self._filling.values():
+                call.close()
             self._freed.notify()
 
     def close(self) -> None:
@@ -99,6 +113,10 @@ class Worker:
         """A signal that another thread takes is handled only once the main thread wakes."""
         while not self._closed.wait(0.1):
             pass
+
+    def _spawn(self, task: Callable[[], None]) -> None:
+        # A daemon, so that a handler that never returns cannot keep the process alive.
+        threading.Thread(target=self._or_fail, args=[task], name="tidewater-worker", daemon=True).start()
 
     def _or_fail(self, task: Callable[[], None]) -> None:
         """A worker that has lost a thread cannot keep its leases, so it gives its jobs back and stops."""
@@ -168,7 +186,23 @@ class Worker:
                 return
             self._free_slots -= 1
             self._runs.add(run)
+            if run.job.type in self._bulks:
+                self._gather(run)
+                return
         self._ready.put(run)
+
+    def _gather(self, run: Run) -> None:
+        run.renews_before_start = True
+        self._watch(run)
+        call = self._filling.get(run.job.type)
+        if call is None or not call.add(run):
+            self._filling[run.job.type] = call = Call(self._bulks[run.job.type], run)
+            self._spawn(partial(self._perform, call))
+
+    def _perform(self, call: Call) -> None:
+        call.perform(self._stopping, self._watch)
+        self._free(len(call.runs))
+        call.runs.clear()
 
     def _watch(self, run: Run) -> None:
         with self._sooner:
@@ -178,11 +212,13 @@ class Worker:
 
     def _handle(self) -> None:
         while run := self._ready.get():
-            handler = self._handlers[run.job.type] if isinstance(self._handlers, Mapping) else self._handlers
-            run.handle(handler, self._watch)
-            with self._freed:
-                self._free_slots += 1
-                self._freed.notify()
+            run.handle(self._fallback or self._handlers[run.job.type], self._watch)
+            self._free(1)
+
+    def _free(self, slots: int) -> None:
+        with self._freed:
+            self._free_slots += slots
+            self._freed.notify()
 
     def _forget(self, run: Run) -> None:
         with self._freed:

@@ -27,12 +27,21 @@ module Tidewater
 
     # Starts an enqueue, and returns at once. Jobs that are under way together share requests.
     def submit(type, payload = '', id: nil, **options)
-      # The ID is chosen here so that every resend has the same one.
-      id ||= SecureRandom.uuid
-      form = Forms.job(type, payload, id:, **options)
-      Submission.new(id) { |done| parts.jobs.add(form, &done) }
+      # The ID is chosen here so that every resend has the same one. A part's is made from its number.
+      id ||= SecureRandom.uuid unless options[:batch]
+      submit_form(Forms.job(type, payload, id:, **options))
     rescue JSON::GeneratorError, EncodingError => e
       raise NotDone.new('invalid', "a job's names and headers must be UTF-8: #{e.message}", id)
+    end
+
+    # Saves a batch's final job, and gives the writer of its parts. Without `parts`, the writer counts them.
+    # A block is given the writer, which is finished unless the block raises.
+    def batch(type, payload = '', parts: nil, **options)
+      writer = BatchWriter.new(self, enqueue(type, payload, parts: parts || :open, **options), method(:submit_form))
+      return writer unless block_given?
+
+      yield writer
+      writer.finish
     end
 
     # Starts a worker, with a hash of a handler for each type, or a block for every type.
@@ -61,6 +70,8 @@ module Tidewater
     def inspect = "#<#{self.class} #{@access.first.join(',')}>"
 
     private
+
+    def submit_form(form) = Submission.new(form[:id]) { |done| parts.jobs.add(form, &done) }
 
     def parts = @lock.synchronize { @parts.pid == Process.pid ? @parts : @parts = new_parts }
 

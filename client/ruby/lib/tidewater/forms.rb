@@ -7,12 +7,14 @@ module Tidewater
     ERROR_CHARS_MAX = 2000
 
     class << self
-      def job(type, payload, id:, queue: nil, delay: nil, due_at: nil, expires_in: nil, priority: nil, tenant: nil,
-              order_key: nil, if_running: nil, headers: nil)
+      def job(type, payload, id: nil, queue: nil, delay: nil, due_at: nil, expires_in: nil, priority: nil, tenant: nil,
+              order_key: nil, if_running: nil, headers: nil, max_delay: nil,
+              parts: nil, after: nil, parts_timeout: nil, batch: nil, part: nil)
         {
           id:, type:, queue:, priority:, tenant:, order_key:, if_running:, headers:, **payload(payload),
           delay_ms: millis('delay', delay), expires_in_ms: millis('expires_in', expires_in),
-          due_at_ms: millis('due_at', due_at)
+          due_at_ms: millis('due_at', due_at), max_delay_ms: millis('max_delay', max_delay),
+          parts:, after:, parts_timeout_ms: millis('parts_timeout', parts_timeout), batch:, part:
         }.compact
       end
 

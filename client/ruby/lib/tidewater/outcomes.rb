@@ -12,7 +12,9 @@ module Tidewater
     # Long enough that a thin link is not given more than it carries.
     BULKY_PATIENCE = 8
 
-    def self.bulky?(outcome) = outcome.fetch(:result_base64, '').bytesize >= BULKY_BYTES_MIN
+    def self.bulky?(outcome)
+      outcome.fetch(:result_base64, '').bytesize + outcome[:enqueue].to_s.bytesize >= BULKY_BYTES_MIN
+    end
 
     def initialize(nodes, timeout)
       @small, @bulky = [PATIENCE, BULKY_PATIENCE].map do |patience|

@@ -2,7 +2,8 @@
 
 module Tidewater
   # Says that a job is saved. `status` is `:saved` or `:duplicate`, and `id` includes any order key.
-  Receipt = Struct.new(:id, :status)
+  # `batch` is the handle of a final job's batch.
+  Receipt = Struct.new(:id, :status, :batch)
 
   # An enqueue that is under way.
   class Submission
@@ -21,7 +22,7 @@ module Tidewater
       @settled.pop
       raise @result.class.new(@result.code, @result.message, @id) if @result.is_a?(Error)
 
-      Receipt.new(@result['id'] || @id, @result['status'].to_sym)
+      Receipt.new(@result['id'] || @id, @result['status'].to_sym, @result['batch'])
     end
   end
 end

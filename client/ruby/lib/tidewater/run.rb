@@ -7,13 +7,31 @@ module Tidewater
     EXTENSION_MS_MAX = 12 * 3_600_000
 
     attr_reader :job
+    # A job that waits for a bulk call may do so for longer than its lease.
+    attr_writer :renews_before_start
+
+    # Gives the jobs of the `ready` runs to one call of the handler, and the others back.
+    def self.perform(runs, ready, handler)
+      started = ready.select(&:start)
+      (runs - started).each(&:release)
+      failure = { action: 'fail', error: "the handler's thread was ended" }
+      handler.call(started.map(&:job)) unless started.empty?
+      failure = nil
+    rescue Exception => e # rubocop:disable Lint/RescueException -- A LoadError or an exit fails only its jobs.
+      failure = Forms.failure(e)
+    ensure
+      started&.each { |run| run.conclude(failure) }
+      runs.each(&:leave)
+    end
 
     def initialize(delivery, leased_at, outcomes, on_warning)
       @delivery = delivery
       @outcomes = outcomes
       @on_warning = on_warning
       @cancellation = Cancellation.new
-      @job = Job.new(delivery, @cancellation)
+      @follow_ups = []
+      @job = Job.new(delivery, @cancellation, @follow_ups)
+      @owes_start = delivery['expires']
       @freshness = Freshness.new(leased_at, (delivery['start_within_ms'] || Float::INFINITY) / 1000.0)
       @extension_ms = [delivery['lease_ms'], EXTENSION_MS_MAX].min
       @renew_at = leased_at + renew_every
@@ -26,12 +44,36 @@ module Tidewater
 
     def over? = @answered.closed?
 
-    # Returns once the job's slot is free. A large result keeps it until it is saved, which bounds their memory.
-    def perform(handler)
-      may_start? && start ? call(handler) : release
-      @answered.pop if Outcomes.bulky?(@outcome)
-    ensure
+    # Returns once the job's slot is free.
+    def perform(handler) = Run.perform([self], confirm ? [self] : [], ->(jobs) { handler.call(jobs.first) })
+
+    def fresh? = @freshness.holds?
+
+    # Only an extension keeps a job that can expire from doing so half done, and the handler may end the process.
+    def may_start? = fresh? && !@owes_start
+
+    # Asks the cluster whether the job may still start, and yields the answer.
+    def check(tells_of_start:)
+      asked_at = Clock.now
+      @owes_start &&= !tells_of_start
+      renew do |holds|
+        @freshness.checked(asked_at)
+        yield holds && !@freshness.expired?
+      end
+    end
+
+    # The handler is never called for a job that went back as unseen.
+    def start = @lock.synchronize { @overrun_at = Clock.now + (@delivery['max_run_ms'] / 1000.0) unless @outcome }
+
+    def conclude(failure)
+      failure = Forms.failure(job.failure) if job.failure
+      finish { @cancellation.seen? ? { action: 'release' } : failure || completion }
+    end
+
+    # A large outcome keeps its slot until it is saved, which bounds their memory.
+    def leave
       Suspects.end_turn(@delivery['lease'])
+      @answered.pop if @outcome && Outcomes.bulky?(@outcome)
     end
 
     # Gives the job back uncharged, whatever its handler goes on to do.
@@ -40,58 +82,41 @@ module Tidewater
       @cancellation.set
     end
 
-    # Does nothing before the start: until then its checks renew the lease, and may yet find it alive.
+    # Its lease cannot run out before its start, as a check may yet find it alive.
     def tick(now)
-      return unless @overrun_at
+      watch(now) if @overrun_at
+      # It awaits no earlier renewal, as a proxy may have given that one to a hung node.
+      renew if (@overrun_at || @renews_before_start) && now >= @renew_at && !@stale
+    end
 
+    private
+
+    def watch(now)
       if now >= @overrun_at && finish { { action: 'fail', error: 'it ran for longer than max_run_ms' } }
         @cancellation.set
         @on_warning.call("job #{job.id.inspect} ran for longer than max_run_ms, and keeps its slot until it returns")
       end
       @cancellation.set if now >= @lease_ends_at
-      # It awaits no earlier renewal, as a proxy may have given that one to a hung node.
-      renew if now >= @renew_at && !@stale
     end
 
-    private
-
-    # Only an extension keeps a job that can expire from doing so half done, and the handler may end the process.
-    def may_start?
-      owes_start = @delivery['expires']
+    def confirm
       until @outcome
-        fresh = @freshness.holds?
-        return true if fresh && !owes_start
+        return true if may_start?
 
-        owes_start &&= !fresh
-        return false unless check(precedes_start: owes_start && @delivery.key?('start_within_ms'))
+        passed = Queue.new
+        check(tells_of_start: fresh?) { |answer| passed << answer }
+        return false unless passed.pop
       end
       false
     end
 
-    def check(precedes_start:)
-      asked_at = Clock.now
-      holds = Queue.new
-      renew(precedes_start:) { |ok| holds << ok }
-      return false if !holds.pop || @freshness.expired?
-
-      @freshness.checked(asked_at)
-      true
+    def completion
+      follow_ups = @follow_ups.empty? ? {} : { enqueue: @follow_ups, settle_if_refused: true }
+      { action: 'complete', result_base64: job.result && [job.result].pack('m0'), **follow_ups }.compact
     end
 
-    # The handler is never called for a job that went back as unseen.
-    def start = @lock.synchronize { @overrun_at = Clock.now + (@delivery['max_run_ms'] / 1000.0) unless @outcome }
-
-    def call(handler)
-      outcome = { action: 'fail', error: "the handler's thread was ended" }
-      handler.call(job)
-      outcome = { action: 'complete', result_base64: job.result && [job.result].pack('m0') }.compact
-    rescue Exception => e # rubocop:disable Lint/RescueException -- A LoadError or an exit fails only its job.
-      outcome = Forms.failure(e)
-    ensure
-      finish { @cancellation.seen? ? { action: 'release' } : outcome }
-    end
-
-    def renew(precedes_start: false)
+    def renew
+      precedes_start = @owes_start && @delivery.key?('start_within_ms')
       asked_at = Clock.now
       @renew_at = asked_at + renew_every
       report({ action: 'extend', lease_ms: @extension_ms, precedes_start: precedes_start || nil }.compact) do |status|

@@ -26,9 +26,13 @@ module Tidewater
       before&.each { |signal, handler| trap(signal, handler) }
     end
 
-    def initialize(nodes, outcomes, on_warning, handlers, queue: 'default', name: nil, slots: 5, lease: nil, grace: 30)
-      unless slots.is_a?(Integer) && slots.positive?
-        raise NotDone.new('invalid', "slots must be at least 1, got #{slots.inspect}")
+    def initialize(nodes, outcomes, on_warning, handlers, queue: 'default', name: nil, slots: nil, lease: nil,
+                   grace: 30)
+      call_sizes = handlers.is_a?(Hash) ? handlers.values.grep(Bulk).map(&:max) : []
+      # One bulk call fills while another runs.
+      slots ||= 5 + (2 * call_sizes.sum)
+      unless slots.is_a?(Integer) && slots >= (call_sizes.max || 1)
+        raise NotDone.new('invalid', "slots must be at least #{call_sizes.max || 1}, got #{slots.inspect}")
       end
 
       @nodes = nodes
@@ -40,6 +44,7 @@ module Tidewater
       @slots = @free_slots = slots
       @grace = Float(grace)
       @runs = []
+      @filling = {}
       @lock = Mutex.new
       @freed = ConditionVariable.new
       Suspects.add_queue(queue.to_s)
@@ -118,11 +123,25 @@ module Tidewater
       return run.release if stopping? || !Suspects.admit?(delivery)
 
       change_free_slots(-1)
+      handler = @handlers[run.job.type]
+      handler.is_a?(Bulk) ? gather(run, handler) : on_thread([run]) { run.perform(handler) }
+    end
+
+    def gather(run, bulk)
+      run.renews_before_start = true
+      return if @filling[run.job.type]&.add?(run)
+
+      call = @filling[run.job.type] = BulkCall.new(bulk, run)
+      on_thread(call) { call.perform { stopping? } }
+    end
+
+    # Frees a slot for each of the jobs once the block has ended.
+    def on_thread(jobs)
       Thread.new do
         Thread.current.priority = HANDLER_PRIORITY
-        run.perform(@handlers[run.job.type])
+        yield
       ensure
-        change_free_slots(1)
+        change_free_slots(jobs.size)
       end
     end
 

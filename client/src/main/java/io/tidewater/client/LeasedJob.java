@@ -25,6 +25,7 @@ public final class LeasedJob {
   private final Lease lease;
   private volatile @Nullable Job expanded;
   private volatile byte @Nullable [] result;
+  private volatile @Nullable Throwable failure;
   private volatile List<NewJob> followUps = List.of();
 
   LeasedJob(Lease lease) {
@@ -122,6 +123,18 @@ public final class LeasedJob {
       throw JobFailure.permanent(problem);
     }
     setResult(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * For a {@link BulkHandler}: this job ends as if its handler had thrown this, whatever the call
+   * does.
+   */
+  public void setFailure(Throwable thrown) {
+    failure = thrown;
+  }
+
+  @Nullable Throwable failure() {
+    return failure;
   }
 
   /** For a final job: how its parts have ended. */

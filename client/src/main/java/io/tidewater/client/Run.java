@@ -49,7 +49,7 @@ final class Run extends Chain.Member<Run> {
     try {
       enter();
       gate.awaitFresh();
-      if (!lease.begin((System.nanoTime() - madeAtNanos) / 1_000_000)) {
+      if (!beginLease()) {
         throw JobFailure.release();
       }
       if (lease.canExpire()) {
@@ -65,6 +65,34 @@ final class Run extends Chain.Member<Run> {
     } finally {
       leave();
     }
+  }
+
+  /** False if it has waited too long or is lost, and must not run. */
+  boolean beginLease() {
+    return lease.begin((System.nanoTime() - madeAtNanos) / 1_000_000);
+  }
+
+  /**
+   * For a bulk call on this thread. False if the job was cut short, or its payload is unreadable.
+   */
+  synchronized boolean joinCall() {
+    if (cut != null) {
+      return false;
+    }
+    begun = true;
+    try {
+      job.expand();
+    } catch (JobFailure unreadable) {
+      job.setFailure(unreadable);
+      return false;
+    }
+    thread = Thread.currentThread();
+    return true;
+  }
+
+  synchronized void leaveCall(boolean wasInterrupted) {
+    thread = null;
+    leftInterrupted = wasInterrupted;
   }
 
   CompletionStage<?> begin(AsyncHandler handler) throws Exception {

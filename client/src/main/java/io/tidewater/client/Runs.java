@@ -7,7 +7,9 @@ import io.tidewater.client.core.Lease;
 import io.tidewater.client.core.Subscription;
 import io.tidewater.protocol.Outcome;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,12 +33,14 @@ final class Runs implements Subscription.Listener {
   /** While there is no room for its follow-ups, a job keeps its slot for so many seconds. */
   private static final int FOLLOW_UP_TRIES = 10;
 
-  /** A handler of either kind. */
+  /** A handler of any kind. */
   sealed interface Action {}
 
   record Blocking(Handler handler) implements Action {}
 
   record Async(AsyncHandler handler) implements Action {}
+
+  record Bulk(BulkHandler handler, int max, long waitMillis) implements Action {}
 
   private final Engine engine;
   private final Function<String, @Nullable Action> actions;
@@ -48,7 +52,9 @@ final class Runs implements Subscription.Listener {
   /** Those that were given up on, and still hold their threads. */
   private final Set<Run> stuck = new HashSet<>();
 
+  private final Map<String, BulkCall> fillingByType = new HashMap<>();
   private @Nullable Subscription subscription;
+  private boolean isStopping;
 
   /**
    * Every method but this is for the core's thread.
@@ -75,6 +81,14 @@ final class Runs implements Subscription.Listener {
 
   Subscription subscription() {
     return Objects.requireNonNull(subscription);
+  }
+
+  /** Takes no more jobs, and gives back those that have not started. */
+  void stop() {
+    isStopping = true;
+    subscription().stop();
+    fillingByType.values().forEach(BulkCall::giveBack);
+    fillingByType.clear();
   }
 
   /** Tells every handler to stop, at no cost to its job. */
@@ -109,8 +123,45 @@ final class Runs implements Subscription.Listener {
     } else if (action instanceof Blocking blocking) {
       lease.awaitThread();
       execute(lease, run, blocking.handler);
+    } else if (action instanceof Bulk bulk) {
+      lease.awaitThread();
+      gather(run, bulk);
     } else {
       ended(lease, run, JobFailure.release());
+    }
+  }
+
+  private void gather(Run run, Bulk bulk) {
+    String type = run.job.type();
+    BulkCall call =
+        fillingByType.computeIfAbsent(
+            type,
+            first ->
+                new BulkCall(
+                    engine,
+                    subscription(),
+                    bulk.handler,
+                    (each, thrown) -> ended(each.lease, each, thrown)));
+    int size = call.add(run);
+    if (isStopping) {
+      stop();
+    } else if (size == bulk.max) {
+      perform(type, call);
+    } else if (size == 1) {
+      // A job that waits for a thread for as long as it may run goes back.
+      long waitMillis = Math.min(bulk.waitMillis, run.lease.delivery().maxRunMillis() / 2);
+      engine.after(TimeUnit.MILLISECONDS.toNanos(waitMillis), () -> perform(type, call));
+    }
+  }
+
+  private void perform(String type, BulkCall call) {
+    try {
+      if (fillingByType.remove(type, call)) {
+        HandlerThreads.execute(call::perform);
+      }
+    } catch (Throwable refusal) {
+      LOG.warn("No thread would run a bulk call, so its jobs go back", refusal);
+      call.giveBack();
     }
   }
 
@@ -245,7 +296,8 @@ final class Runs implements Subscription.Listener {
   }
 
   /** On whichever thread the handler ended. */
-  private void ended(Lease lease, Run run, @Nullable Throwable thrown) {
+  private void ended(Lease lease, Run run, @Nullable Throwable ofHandler) {
+    Throwable thrown = run.job.failure() != null ? run.job.failure() : ofHandler;
     // The application may shut its executor down before it closes the worker.
     if (executor instanceof ExecutorService pool
         && pool.isShutdown()

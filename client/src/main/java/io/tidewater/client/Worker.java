@@ -120,7 +120,7 @@ public final class Worker implements AutoCloseable {
   }
 
   private void beginStop() {
-    engine.run(() -> runs.subscription().stop());
+    engine.run(runs::stop);
   }
 
   private void abandon() {
@@ -176,7 +176,7 @@ public final class Worker implements AutoCloseable {
     private Runs.@Nullable Action fallback;
     private List<String> fallbackTypes = List.of();
     private String name = ProcessName.DEFAULT;
-    private int slots = 16;
+    private int chosenSlots;
     private long leaseMillis;
     private Duration grace = Duration.ofSeconds(30);
     private @Nullable Executor executor;
@@ -196,6 +196,18 @@ public final class Worker implements AutoCloseable {
 
     public Builder onAsync(String type, AsyncHandler handler) {
       return add(type, new Runs.Async(hooked.async(handler)));
+    }
+
+    /**
+     * Gives the handler up to {@code max} jobs of the type, once it has so many or one has waited
+     * for {@code wait}. Each keeps its own lease, slot and outcome. Neither {@link #executor} nor a
+     * {@link HandlerHook} applies to it.
+     */
+    public Builder onBulk(String type, int max, Duration wait, BulkHandler handler) {
+      if (max < 1 || wait.isNegative()) {
+        throw new IllegalArgumentException("max must be at least 1 and wait at least 0");
+      }
+      return add(type, new Runs.Bulk(handler, max, wait.toMillis()));
     }
 
     /** Handles every type that has no handler of its own. See also {@link #types}. */
@@ -221,12 +233,14 @@ public final class Worker implements AutoCloseable {
       return this;
     }
 
-    /** How many jobs may run at once. The default is 16. */
+    /**
+     * How many jobs may run at once. The default is 16, and twice each bulk handler's {@code max}.
+     */
     public Builder slots(int count) {
       if (count < 1) {
         throw new IllegalArgumentException("slots must be at least 1, got " + count);
       }
-      slots = count;
+      chosenSlots = count;
       return this;
     }
 
@@ -262,6 +276,7 @@ public final class Worker implements AutoCloseable {
       if (other == null && (byType.isEmpty() || !fallbackTypes.isEmpty())) {
         throw new IllegalStateException("a worker needs a handler for each type: call on or onAny");
       }
+      int slots = slots();
       var tag =
           new WorkerTag(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE), name, "", slots);
       Demand demand = new Demand(queue, subscribedTypes(), slots, leaseMillis).with(tag);
@@ -282,6 +297,20 @@ public final class Worker implements AutoCloseable {
       Worker worker = new Worker(engine, runs, grace);
       worker.start(demand, registry);
       return worker;
+    }
+
+    private int slots() {
+      int slots = 16;
+      for (Runs.Action action : byType.values()) {
+        int max = action instanceof Runs.Bulk bulk ? bulk.max() : 0;
+        if (chosenSlots > 0 && chosenSlots < max) {
+          throw new IllegalArgumentException(
+              "slots must be at least " + max + ", got " + chosenSlots);
+        }
+        // One call fills while another runs.
+        slots += 2 * max;
+      }
+      return chosenSlots > 0 ? chosenSlots : slots;
     }
 
     private List<String> subscribedTypes() {

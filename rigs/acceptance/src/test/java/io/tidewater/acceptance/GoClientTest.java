@@ -56,45 +56,6 @@ class GoClientTest {
     assertRuns(cluster, repository + commands);
   }
 
-  @Test
-  void aBulkCallLeavesOutWhatWasCancelledOrExpiredInItsWait(LocalCluster cluster) throws Exception {
-    ClientPackages.install();
-    Api api = new Api(cluster);
-    String queue = UUID.randomUUID().toString();
-    String job = "{'jobs':[{'id':%s,'queue':%s,'type':'t','expires_in_ms':%s}]}";
-    for (String id : List.of("completes", "dies", "cancelled")) {
-      api.post("/v1/jobs", job, id, queue, 3_600_000).ok();
-    }
-    // The wait is longer than a lease, so the jobs keep their first attempt only by renewals.
-    try (Program worker =
-        Client.GO.start("bulk", cluster.nodes().getFirst().http(), queue, 10, 15_000, 10_000)) {
-      String cancelled = "/v1/jobs/cancelled?queue=" + queue;
-      Api.eventually(
-          () -> assertThat(api.get(cancelled).ok().get("state").asString()).isEqualTo("leased"));
-      api.call("DELETE", cancelled, "").ok();
-      api.post("/v1/jobs", job, "expires", queue, 2_000).ok();
-
-      Api.eventually(() -> {
-        assertThat(api.get("/v1/jobs/completes?queue=" + queue).status()).isEqualTo(404);
-        assertThat(api.get("/v1/dead?queue=" + queue).ok().findValuesAsString("error"))
-            .containsExactlyInAnyOrder("its own", "expired");
-      });
-      assertThat(worker.said("start")).containsExactlyInAnyOrder("completes 1", "dies 1");
-    }
-  }
-
-  @Test
-  void bulkCallsRunEachJobOfABacklogOnceAndKeepToTheirMax(LocalCluster cluster) throws Exception {
-    ClientPackages.install();
-    String queue = UUID.randomUUID().toString();
-    new Api(cluster).enqueue(queue, "t", 1_000);
-    try (Program worker =
-        Client.GO.start("bulk", cluster.nodes().getFirst().http(), queue, 10, 500, 600_000)) {
-      Api.eventually(() -> assertThat(worker.said("start")).hasSize(1_000).doesNotHaveDuplicates());
-      assertThat(worker.said("call")).contains("10").allMatch(size -> Integer.parseInt(size) <= 10);
-    }
-  }
-
   private void assertRuns(LocalCluster cluster, String installation) throws Exception {
     List<String> code = blocksIn("go");
     String type = UUID.randomUUID().toString();

@@ -31,7 +31,7 @@ class PhpClientTest extends Conformance {
   }
 
   @Test
-  void aRequestsClientResendsUnderOneIdAndTakesNoSendersRoom() throws Exception {
+  void aRequestsClientResendsUnderOneIdAndSaysThatItIsShortLived() throws Exception {
     List<Post> tries = new CopyOnWriteArrayList<>();
     try (var proxy = new FaultyProxy(node)) {
       proxy.always(post -> {
@@ -46,12 +46,59 @@ class PhpClientTest extends Conformance {
       try (Program producer = enqueueAt(proxy.address())) {
         assertThat(producer.awaitExit()).as(producer::text).isZero();
         assertThat(api.get("/v1/waiting?queue=" + queue).ok().findValuesAsString("id"))
-            .map(id -> "duplicate " + id)
+            .map(id -> "saved " + id)
             .hasSize(1)
             .isEqualTo(producer.said("result"));
       }
     }
-    assertThat(tries).noneMatch(post -> post.headers().firstValue("Tidewater-Sender").isPresent());
+    assertThat(tries)
+        .allMatch(post -> post.headers().firstValue("Tidewater-Short-Lived").isPresent());
+  }
+
+  /**
+   * A node that hung had saved the job and not yet answered, or reads the request when it wakes.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRequestsCopyThatArrivesAfterItsJobHasFinishedMakesNoSecondJob(boolean firstIsSaved)
+      throws Exception {
+    List<Post> tries = new CopyOnWriteArrayList<>();
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        tries.add(post);
+        if (tries.size() > 1) {
+          return post.deliver();
+        }
+        if (firstIsSaved) {
+          post.deliver();
+          api.report(api.lease(queue, 1).getFirst(), "complete", "");
+        }
+        return null;
+      });
+      try (Program producer = enqueueAt(proxy.address())) {
+        assertThat(producer.awaitExit()).as(producer::text).isZero();
+        assertThat(producer.said("result")).singleElement().asString().startsWith("saved");
+      }
+      if (!firstIsSaved) {
+        api.report(api.lease(queue, 1).getFirst(), "complete", "");
+        assertThat(tries.getFirst().deliver().status()).isEqualTo(200);
+      }
+    }
+    assertThat(unfinishedIn(queue)).isZero();
+  }
+
+  @Test
+  void aShortLivedSendersResendIsToldAgainThatItsJobWasADuplicate() {
+    String job = "{'jobs':[{'id':'a','queue':%s,'type':'t'}]}";
+    api.post("/v1/jobs", job, queue).ok();
+    String sender = queue.replace("-", "").substring(0, 16);
+    Api request =
+        api.with(
+            "Tidewater-Sender", sender, "Tidewater-Serials", "1", "Tidewater-Short-Lived", "true");
+    assertThat(request.post("/v1/jobs", job, queue).text()).contains("duplicate");
+    api.report(api.lease(queue, 1).getFirst(), "complete", "");
+    assertThat(request.post("/v1/jobs", job, queue).text()).contains("duplicate");
+    assertThat(unfinishedIn(queue)).isZero();
   }
 
   @ParameterizedTest

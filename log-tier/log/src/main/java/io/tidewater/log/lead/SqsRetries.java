@@ -61,7 +61,9 @@ final class SqsRetries {
     Name name = send == null ? null : send.answer();
     NewJob job = request.jobs().get(i);
     if (job.sqs() == null) {
-      return name == null ? EnqueueResult.SAVED : EnqueueResult.duplicateOf(job.queue(), job.type());
+      return name == null
+          ? EnqueueResult.SAVED
+          : EnqueueResult.duplicateOf(job.queue(), job.type());
     }
     return EnqueueResult.SAVED.named(name != null ? name : Name.BY_JOB_ID);
   }

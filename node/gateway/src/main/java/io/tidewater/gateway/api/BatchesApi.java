@@ -4,10 +4,10 @@ import io.tidewater.client.Receipt;
 import io.tidewater.client.Receipt.Status;
 import io.tidewater.gateway.cluster.Cluster;
 import io.tidewater.gateway.cluster.Failures;
-import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
+import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.batch.BatchHandle;
@@ -41,8 +41,8 @@ final class BatchesApi {
   }
 
   /**
-   * For a count among a request's jobs, which lets a client resend it as it does those. A batch that
-   * is gone may have had it from an earlier try.
+   * For a count among a request's jobs, which lets a client resend it as it does those. A batch
+   * that is gone may have had it from an earlier try.
    */
   static CompletableFuture<Receipt> close(Cluster cluster, JobReader.Count count) {
     String id = count.batch();

@@ -1,6 +1,5 @@
 package io.tidewater.gateway.api;
 
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.Receipt;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +54,8 @@ final class JobBatch {
   /** The first slice is sent before this returns. Later ones are read by {@code heavyWork}. */
   CompletableFuture<List<Receipt>> save(Executor heavyWork) {
     List<JobReader.Item> items = slices.next();
-    CompletableFuture<List<Receipt>> saved = withCounts(items, saveSlice(items)).thenApply(this::note);
+    CompletableFuture<List<Receipt>> saved =
+        withCounts(items, saveSlice(items)).thenApply(this::note);
     return slices.hasNext() ? saved.thenComposeAsync(_ -> save(heavyWork), heavyWork) : saved;
   }
 
@@ -66,10 +67,13 @@ final class JobBatch {
       JobReader.Count count = items.get(i).count();
       int place = i;
       if (count != null) {
-        all = all.thenCombine(counts.apply(count), (results, own) -> {
-          results.set(place, own);
-          return results;
-        });
+        all =
+            all.thenCombine(
+                counts.apply(count),
+                (results, own) -> {
+                  results.set(place, own);
+                  return results;
+                });
       }
     }
     return all;
@@ -96,7 +100,8 @@ final class JobBatch {
           List<NewJob> jobs = Batches.map(valid, i -> items.get(i).job());
           return ended
               ? completedFuture(Batches.map(jobs, JobBatch::unsent))
-              : cluster.apply(jobs, Batches.map(valid, i -> originOf(items.get(i).job(), own.get(i))));
+              : cluster.apply(
+                  jobs, Batches.map(valid, i -> originOf(items.get(i).job(), own.get(i))));
         });
   }
 

@@ -1,7 +1,7 @@
 package io.tidewater.gateway.api;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.client.Leases;
 import io.tidewater.client.core.Completed;
@@ -266,7 +266,8 @@ final class OutcomesApi {
               ? "action must be complete, fail, extend or release"
               : Limits.check(outcome);
       return problem == null
-          ? new Item(outcome, Batches.map(followUps, JobReader.Item::job), settlesIfRefused, badFollowUps)
+          ? new Item(
+              outcome, Batches.map(followUps, JobReader.Item::job), settlesIfRefused, badFollowUps)
           : new Item(null, problem);
     } catch (IllegalArgumentException e) {
       return new Item(null, String.valueOf(e.getMessage()));

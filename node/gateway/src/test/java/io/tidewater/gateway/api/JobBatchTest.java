@@ -80,7 +80,10 @@ class JobBatchTest {
         new Slices<JobReader.Item>(ByteBuffer.wrap(json.getBytes(UTF_8)), "jobs", reader::read, 18);
     List<Origin> origins =
         IntStream.range(0, jobs).mapToObj(i -> new Origin(1, 0, i, Origin.Doubt.NOTHING)).toList();
-    return new JobBatch(slices, origins, false, this::answer, _ -> new CompletableFuture<>(), () -> outOfTime).save(Runnable::run).join();
+    return new JobBatch(
+            slices, origins, false, this::answer, _ -> new CompletableFuture<>(), () -> outOfTime)
+        .save(Runnable::run)
+        .join();
   }
 
   private CompletableFuture<List<Receipt>> answer(List<NewJob> jobs, List<Origin> origins) {

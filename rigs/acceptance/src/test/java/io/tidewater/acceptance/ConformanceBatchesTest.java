@@ -1,0 +1,119 @@
+package io.tidewater.acceptance;
+
+import static io.tidewater.acceptance.Client.Trait.HTTP;
+import static io.tidewater.acceptance.Client.Trait.WORKER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.LocalCluster;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+
+/**
+ * Batches and chains in every HTTP client. The program {@code batches} takes {@code COMMAND SERVER
+ * QUEUE COUNT WAIT_MS LEASE_MS}. With {@code produce} it enqueues a bounded edit, a batch of COUNT
+ * parts and an inner batch, and a batch whose part is invalid. With {@code work} it runs those, and
+ * chains. {@code bulk} is for {@link ConformanceBulkTest}.
+ */
+@ExtendWith(SharedCluster.class)
+class ConformanceBatchesTest extends Conformance {
+  private static final int PARTS = 1_200;
+
+  private final String queue = UUID.randomUUID().toString();
+  private final String node;
+
+  ConformanceBatchesTest(LocalCluster cluster) {
+    super(cluster);
+    node = cluster.nodes().getFirst().http();
+  }
+
+  @ParameterizedTest
+  @ClientsWith(HTTP)
+  void aTreeOfBatchesIsExactThoughRepliesAreLostAndItsProducerRunsTwice(Client client)
+      throws Exception {
+    try (var proxy = losingFirstReplies()) {
+      for (String server : List.of(proxy.address(), node)) {
+        try (Program producer = run(client, "produce", server)) {
+          assertThat(producer.awaitExit()).as(producer::text).isZero();
+          assertThat(producer.said("refused")).containsExactly("invalid");
+        }
+      }
+    }
+    assertThat(job(queue, "edit").get("due_at_ms").asLong() - System.currentTimeMillis())
+        .isLessThan(61_000);
+    assertThat(job(queue, "outer").get("after").asString()).isEqualTo("finished");
+    assertThat(job(queue, "outer").get("parts_timeout_ms").asLong()).isEqualTo(600_000);
+    try (Program worker = run(client == Client.PHP ? Client.GO : client, "work", node)) {
+      Api.eventually(() -> assertThat(worker.said("final")).containsExactly("1 1", "1201 1201"));
+      assertThat(worker.said("part"))
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.rangeClosed(0, PARTS).mapToObj(i -> i % PARTS + " " + i % PARTS).toList());
+      assertThat(worker.text().strip()).endsWith("final 1201 1201");
+    }
+    assertThat(job(queue, "broken").get("state").asString()).isEqualTo("awaiting");
+  }
+
+  @ParameterizedTest
+  @ClientsWith({HTTP, WORKER})
+  void aChainMakesEachStepOnceAndAnInvalidFollowUpFailsItsJob(Client client) throws Exception {
+    api.call("PUT", "/v1/policies/" + queue + "/step", "{'retry_ms':[]}").ok();
+    enqueueStep("a");
+    enqueueStep("bad");
+    try (var proxy = losingFirstReplies();
+        Program worker = run(client, "work", proxy.address())) {
+      Api.eventually(() -> {
+        assertThat(worker.said("step")).containsExactlyInAnyOrder("a 1", "a+ 1", "a++ 1", "bad 1");
+        assertThat(unfinishedIn(queue)).isZero();
+      });
+    }
+    assertThat(job(queue, "bad").get("error").asString()).contains("enqueue[0]", "type");
+  }
+
+  @ParameterizedTest
+  @ClientsWith({HTTP, WORKER})
+  void aJobWhoseFollowUpHasNoRoomWaitsUncharged(Client client) throws Exception {
+    enqueueStep("a");
+    api.call("PUT", "/v1/policies/" + queue + "/*", "{'queue_quota_bytes':1048576}").ok();
+    String filler = "{'jobs':[{'queue':%s,'type':'filler','payload':%s}]}";
+    for (int bytes : List.of(100_000, 5_000, 200, 1)) {
+      Api.eventually(() ->
+          assertThat(
+                  IntStream.range(0, 40)
+                      .map(_ -> api.post("/v1/jobs", filler, queue, Api.noise(bytes)).status()))
+              .contains(507));
+    }
+    try (Program worker = run(client, "work", node)) {
+      Api.eventually(
+          () -> assertThat(job(queue, "a").get("state").asString()).isEqualTo("delayed"));
+      assertThat(job(queue, "a").get("attempts").asInt()).isZero();
+      assertThat(worker.said("step")).containsOnly("a 1");
+    }
+  }
+
+  private void enqueueStep(String id) {
+    api.post(
+            "/v1/jobs", "{'jobs':[{'id':%s,'queue':%s,'type':'step','payload':%s}]}", id, queue, id)
+        .ok();
+  }
+
+  /** Of requests with a count, a final job or follow-ups. */
+  private FaultyProxy losingFirstReplies() throws IOException {
+    Set<String> seen = ConcurrentHashMap.newKeySet();
+    var proxy = new FaultyProxy(node);
+    proxy.always(post -> {
+      FaultyProxy.Reply reply = post.deliver();
+      boolean matters = post.body().contains("\"parts\"") || post.body().contains("\"enqueue\"");
+      return matters && seen.add(post.body()) ? null : reply;
+    });
+    return proxy;
+  }
+
+  private Program run(Client client, String command, String server) throws IOException {
+    return client.start("batches", command, server, queue, PARTS, 0, 0);
+  }
+}
