@@ -29,8 +29,10 @@ final class InterimLeaders {
   static void plan(Draft draft, Survey survey) {
     var plan = new InterimLeaders(draft, survey);
     plan.findOccupied();
+    // A new leader of the control group has only the map to tell it so.
+    boolean isBusy = !survey.queues().isEmpty() || !draft.base().seated().isEmpty();
     for (Shard shard : draft.shards()) {
-      int interim = survey.queues().isEmpty() ? 0 : plan.interimFor(shard);
+      int interim = isBusy ? plan.interimFor(shard) : 0;
       Shard next = shard.withInterimLeader(interim);
       if (!next.equals(shard)) {
         draft.put(

@@ -161,7 +161,9 @@ final class SeatPlan {
 
   /** With so few jobs there is nothing to hand over, and a crowd of workers may be waiting. */
   private boolean isIdle() {
-    return known.load().jobsPerSecond() < LoadMeter.BUSY_QUEUE_JOBS_PER_SECOND;
+    return survey.queues().containsKey(queue)
+        ? known.load().jobsPerSecond() < LoadMeter.BUSY_QUEUE_JOBS_PER_SECOND
+        : Widths.mayNarrow(survey);
   }
 
   /** At full width each shard feeds its own node, which is even and saves a hop. */
