@@ -90,6 +90,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What holds up the log's writer? | [log-files-ahead](log-files-ahead.md) |
 | Must a commit wait for the leader's disk? | [commit-without-the-leader](commit-without-the-leader.md) |
 | Must a finished job be written three times? | [trailing-follower](trailing-follower.md) |
+| Must a backlog, when the disk is the limit? | [owed-payloads](owed-payloads.md), [coded-fragments](coded-fragments.md) |
 | Are survivors copied, or segments kept? | [spilling](spilling.md) |
 | How is a backlog written only once? | [write-once](write-once.md) |
 | What does a stall ask of the disk? | [stall-bytes](stall-bytes.md) |
