@@ -20,6 +20,7 @@ public final class StatsForms {
           out.writeNumberProperty("unfinished", stats.unfinished());
           out.writeNumberProperty("dead", stats.dead());
           out.writeNumberProperty("salvaged", stats.salvagedCount());
+          writeDebt(out, NodeStats.Debt.ofNodes(stats.nodes()));
           writeFinished(out, stats.finished());
           out.writeBooleanProperty("refusing", refusal != null);
           if (refusal != null) {
@@ -44,6 +45,11 @@ public final class StatsForms {
             JsonObject.listing(
                 "nodes", stats.nodes(), node -> member(node.id(), members).and(of(node))))
         .and(JsonObject.listing("silent_nodes", stats.silent(), id -> member(id, members)));
+  }
+
+  private static void writeDebt(JsonGenerator out, NodeStats.Debt debt) {
+    out.writeNumberProperty("copies_owed", debt.jobs());
+    out.writeNumberProperty("copies_owed_age_ms", debt.ageMillis());
   }
 
   private static void writeFinished(JsonGenerator out, NodeStats.Finished finished) {
@@ -131,6 +137,9 @@ public final class StatsForms {
       out.writeNumberProperty("term", replica.term());
       out.writeNumberProperty("unfinished", replica.unfinished());
       out.writeNumberProperty("dead", replica.dead());
+      if (replica.debt() != null) {
+        writeDebt(out, replica.debt());
+      }
       if (!replica.trouble().isEmpty()) {
         out.writeStringProperty("trouble", replica.trouble());
       }

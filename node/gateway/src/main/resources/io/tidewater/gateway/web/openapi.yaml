@@ -819,6 +819,8 @@ components:
         unfinished: *long
         dead: *long
         salvaged: {type: integer, format: int64, description: Those of the dead letters that a salvage has made}
+        copies_owed: {type: integer, format: int64, description: Jobs whose payload some live replica has put off writing}
+        copies_owed_age_ms: {type: integer, format: int64, description: The longest that a replica has owed payloads without a break}
         finished_kept: {type: integer, format: int64, description: "Records of finished jobs, some of which may have expired"}
         finished_bytes: *long
         finished_dropped: {type: integer, format: int64, description: "Those that went before their time for want of room, since the nodes started"}
@@ -867,6 +869,8 @@ components:
               term: *long
               unfinished: *long
               dead: *long
+              copies_owed: *long
+              copies_owed_age_ms: *long
               trouble: {type: string}
     Type:
       type: object
