@@ -12,7 +12,11 @@ So on six real nodes, a dead node's copies went to one whose syncs had taken 5 s
 | Signal | Why this one |
 |---|---|
 | A write takes 2 s, and four times the median of the nodes with replicas | 2 s is where readiness already drew the line. Without the median, an overloaded cluster would copy itself onto its idle spares |
-| Behind on its replicas, though relieved | It catches a bad link. "Unready for 30 s" alone would replace every node that catches up on a large backlog. For the same reason it counts only once the node has caught up since its start |
+| Behind on its replicas, though relieved | "Unready for 30 s" alone would replace every node that catches up on a large backlog. For the same reason it counts only once the node has caught up since its start |
+| Behind, with a mean round trip of 100 ms and four times the median commit | See below |
+
+I had thought that relief would catch every bad link. On four real nodes, one with 20% loss was not judged at all in 90 s: it lost its shards by elections before relief could act, and relief looks only at nodes with work. So a node that is behind now probes its peers too.
+In a second run it was sick within 13 s and emptied within 50. It was then given copies again after its rest, so an emptied node now goes on probing, the control group's nodes. Only a unit test covers that last step.
 
 A sick voter is not a lost one: it still votes, so a move that is under way is disturbed only if the sick node is the one arriving.
 

@@ -13,4 +13,6 @@
 | The leader | 1,171, now 0 | 3.6 s, now 0.4 |
 | All three nodes | 1,094, now 0 | 3.6 s, now 0.5 |
 
+In one run on real processes, three nodes grew to six under a growing backlog, and all were killed twice amid the splits. Enqueues flowed again as soon as the nodes had started, which took about 20 s on four full cores, and all nine splits ended. The kills were not aimed at a stopped range, and the old code was not run beside it.
+
 **Test.** `SplitRestartTest`, which fails without the fix.

@@ -324,7 +324,7 @@ public final class Control implements Component {
     reception.tick(leading);
     heartbeats.tick();
     arrivals.tick();
-    probes.tick();
+    probes.tick(heartbeats.reportsBehind());
     forwarder.tick();
     watchers.tick();
     linkCheck.tick();

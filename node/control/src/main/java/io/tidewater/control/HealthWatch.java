@@ -6,18 +6,22 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Gives each node its {@link Health}, which relief, repair, readiness and the status all go by.
  *
  * <p>A node ails while its disk stalls and most others' do not, or while it is behind on its
- * replicas though it has been relieved of all other work, as behind a bad link. One that has lost
- * its replicas has no work to be judged by. So it stays failed for a while, and for twice as long
- * each time, or its shards would be copied to and fro.
+ * replicas though it has been relieved of all other work, or has a bad link. One that has lost its
+ * replicas has no work to be judged by. So it stays failed for a while, and for twice as long each
+ * time, or its shards would be copied to and fro.
  */
 final class HealthWatch {
   private static final int TIMES_THE_MEDIAN = 4;
   private static final int DOUBLINGS_MAX = 5;
+
+  /** A mean round trip this long takes many a lost packet, or a full link. */
+  private static final long BAD_LINK_MICROS = 100_000;
 
   /** A node is sick once it has ailed for this part of the time after which it has failed. */
   private static final int PARTS_UNTIL_SICK = 8;
@@ -67,7 +71,13 @@ final class HealthWatch {
       Map<Integer, Heartbeat> reports, Set<Integer> silent, Set<Integer> slow, long nowMillis) {
     long elapsed = nowMillis - updatedAtMillis;
     updatedAtMillis = nowMillis;
-    long stalledMillis = Math.max(DiskCheck.STALLED_MILLIS, TIMES_THE_MEDIAN * usualLag(reports));
+    long stalledMillis =
+        Math.max(
+            DiskCheck.STALLED_MILLIS, TIMES_THE_MEDIAN * median(reports, Heartbeat::diskLagMillis));
+    long badLinkMicros =
+        Math.max(
+            BAD_LINK_MICROS,
+            TIMES_THE_MEDIAN * median(reports, report -> report.load().commitMicros()));
     Map<Integer, Health> verdicts = new TreeMap<>();
     for (int node : silent) {
       historyOf(node).awayUntilMillis = nowMillis + probationMillis();
@@ -86,8 +96,11 @@ final class HealthWatch {
         history.awayUntilMillis = nowMillis + probationMillis();
       }
       history.hasCaughtUp = report.caughtUp() || (history.hasCaughtUp && !restarted);
-      boolean fallsBehind = slow.contains(node) && history.hasCaughtUp && !report.caughtUp();
-      boolean ails = fallsBehind || report.diskLagMillis() >= stalledMillis;
+      boolean hasBadLink = linkMicrosOf(report) >= badLinkMicros;
+      boolean ails =
+          report.diskLagMillis() >= stalledMillis
+              || (hasBadLink && (!report.caughtUp() || history.health.isAtLeast(Health.SICK)))
+              || (slow.contains(node) && history.hasCaughtUp && !report.caughtUp());
       history.ailedAtMillis = ails ? nowMillis : history.ailedAtMillis;
       history.ailingMillis =
           Math.clamp(history.ailingMillis + (ails ? elapsed : -elapsed / 2), 0, downMillis);
@@ -127,15 +140,21 @@ final class HealthWatch {
     return downMillis / PARTS_UNTIL_PROVEN;
   }
 
+  /** A node that takes no jobs in reports its {@link LinkProbes}, which its own lag delays too. */
+  private static long linkMicrosOf(Heartbeat report) {
+    ControlMessage.Load load = report.load();
+    return load.intake() > 0 ? 0 : load.commitMicros() - 2 * load.lagMicros();
+  }
+
   /** Among the nodes with replicas, as an idle disk would make any other look stalled. */
-  private static long usualLag(Map<Integer, Heartbeat> reports) {
-    long[] lags =
+  private static long median(Map<Integer, Heartbeat> reports, ToLongFunction<Heartbeat> figure) {
+    long[] figures =
         reports.values().stream()
             .filter(report -> report.shardsKept() > 0)
-            .mapToLong(Heartbeat::diskLagMillis)
+            .mapToLong(figure)
             .sorted()
             .toArray();
-    return lags.length == 0 ? 0 : lags[lags.length / 2];
+    return figures.length == 0 ? 0 : figures[figures.length / 2];
   }
 
   private History historyOf(int node) {

@@ -83,6 +83,11 @@ final class Heartbeats {
     return leader;
   }
 
+  /** Whether it last said that its replicas are not caught up. */
+  boolean reportsBehind() {
+    return last != null && !last.caughtUp();
+  }
+
   /** Whether a heartbeat's answer is late. The leader's call for one is no answer. */
   boolean areUnanswered() {
     return awaitedSinceMillis < platform.clock().monotonicMillis() - RETRY_MILLIS;

@@ -6,6 +6,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A node that has been relieved as slow commits nothing, and so would look well. It times round
@@ -25,17 +26,23 @@ final class LinkProbes {
     this.cache = cache;
   }
 
-  void tick() {
+  /** A node that is behind probes too, as a bad link may have cost it its shards already. */
+  void tick(boolean isBehind) {
     int self = platform.self();
     ClusterMap.Member listed = cache.topology().member(self);
-    if (listed == null || !listed.isSlow() || platform.clock().monotonicMillis() < dueAtMillis) {
+    if (listed == null
+        || !(listed.isSlow() || isBehind)
+        || platform.clock().monotonicMillis() < dueAtMillis) {
       return;
     }
     dueAtMillis = platform.clock().monotonicMillis() + EVERY_MILLIS;
     Echo probe = new Echo(platform.clock().monotonicNanos(), /* returning= */ false);
-    cache.map().shards().stream()
-        .filter(shard -> shard.replicas().contains(self))
-        .flatMap(shard -> shard.replicas().stream())
+    Stream<Integer> neighbours =
+        cache.map().shards().stream()
+            .filter(shard -> shard.replicas().contains(self))
+            .flatMap(shard -> shard.replicas().stream());
+    // One whose replicas have been replaced has no neighbours.
+    Stream.concat(neighbours, listed.isSick() ? cache.map().controlNodes().stream() : Stream.of())
         .filter(node -> node != self)
         .distinct()
         .limit(PEERS_MAX)

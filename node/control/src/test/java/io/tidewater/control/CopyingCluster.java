@@ -40,6 +40,7 @@ final class CopyingCluster {
     /** A copy to it makes no progress unless this is 0. */
     long diskLagMillis;
 
+    long probeMicros;
     boolean caughtUp = true;
     long boot = 1;
 
@@ -253,7 +254,13 @@ final class CopyingCluster {
         List.copyOf(machine.led),
         finished,
         new ControlMessage.Load(
-            (long) machine.intake, Map.of(), Map.of(), Map.of(), machine.lagMicros, 0, null),
+            (long) machine.intake,
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            machine.lagMicros,
+            machine.probeMicros,
+            null),
         machine.held.size(),
         null,
         List.of(),

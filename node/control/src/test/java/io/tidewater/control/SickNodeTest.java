@@ -90,6 +90,17 @@ class SickNodeTest {
     assertThat(groupsOn(2) > 0).isEqualTo(restarts);
   }
 
+  @ParameterizedTest(name = "probes of {0} ms")
+  @ValueSource(ints = {20, 300})
+  void oneThatLeadsNothingAndStaysBehindIsReplacedOnlyIfItsLinkIsBad(int millis) {
+    cluster.machine(2).caughtUp = false;
+    cluster.machine(2).probeMicros = millis * 1_000L;
+    cluster.run(MINUTE);
+    cluster.machine(2).caughtUp = true;
+    cluster.run(2 * MINUTE);
+    assertThat(groupsOn(2) == 0).isEqualTo(millis > 100);
+  }
+
   @Test
   void nobodyIsSickWhereMostDisksStall() {
     List.of(1, 2, 3).forEach(node -> cluster.machine(node).diskLagMillis = 5_000);
