@@ -31,6 +31,8 @@ Three nodes and the load shared four cores of a busy machine, with their data in
 A status cost each part a decoded row on three replicas, a read of its record and a second entry to remove it. Parts that were spilled, or that end during a backup, still pay that.
 The final job began 16 to 47 ms after the last part.
 
+One batch of ten million parts of 20 bytes ran at 133,000 a second, and left 149 MB of live heap on each node. A million open batches took 234 to 242 MB, and three million 196 to 245 MB.
+
 ## What the checks found
 
 The simulator found that a look-up by handle answered "gone" while a redrive was moving the final job. It catches five of the six bugs that were planted for this work, each within eight seeds.
@@ -39,3 +41,4 @@ The sixth is a shard that confirms ends after a split has taken their batch. Fif
 ## What is left
 
 The model judges batches and chains from the simulator's histories, and its own scripts have none. Neither knows `max_delay_ms`.
+In `tidewater chaos workflows` the job that builds the tree takes minutes, as it starts again whenever its worker is killed. Why it is so often cut short has not been traced. One node's death delayed no open or close by 200 ms.
