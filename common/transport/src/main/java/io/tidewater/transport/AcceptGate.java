@@ -3,17 +3,18 @@ package io.tidewater.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.function.IntSupplier;
 
 /**
  * Stops a listening socket from accepting while too many of its sockets are open. One that is being
  * refused holds a descriptor too, and a crowd of those would leave the node none for its files.
  */
 final class AcceptGate extends ChannelInboundHandlerAdapter {
-  private final long socketsMax;
+  private final IntSupplier connectionsMax;
   private long sockets;
 
-  AcceptGate(int connectionsMax) {
-    socketsMax = (long) connectionsMax + Math.max(16, connectionsMax / 16);
+  AcceptGate(IntSupplier connectionsMax) {
+    this.connectionsMax = connectionsMax;
   }
 
   @Override
@@ -31,6 +32,7 @@ final class AcceptGate extends ChannelInboundHandlerAdapter {
 
   private void count(ChannelHandlerContext context, int change) {
     sockets += change;
-    context.channel().config().setAutoRead(sockets < socketsMax);
+    long most = connectionsMax.getAsInt();
+    context.channel().config().setAutoRead(sockets < most + Math.max(16, most / 16));
   }
 }

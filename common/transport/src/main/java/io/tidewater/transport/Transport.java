@@ -40,6 +40,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +164,7 @@ public final class Transport implements AutoCloseable {
   }
 
   /** The beginnings of a listening socket on a transport's {@link #group}. */
-  public static ServerBootstrap serverOn(EventLoopGroup group, int connectionsMax) {
+  public static ServerBootstrap serverOn(EventLoopGroup group, IntSupplier connectionsMax) {
     return new ServerBootstrap()
         .group(group)
         .handler(new AcceptGate(connectionsMax))
@@ -261,7 +262,7 @@ public final class Transport implements AutoCloseable {
       throws IOException {
     AtomicInteger sockets = new AtomicInteger();
     ChannelFuture bound =
-        serverOn(group, acceptor.connectionsMax())
+        serverOn(group, acceptor::connectionsMax)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

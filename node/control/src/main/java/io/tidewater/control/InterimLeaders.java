@@ -3,7 +3,9 @@ package io.tidewater.control;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
 import io.tidewater.protocol.Topology;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -31,7 +33,7 @@ final class InterimLeaders {
     plan.findOccupied();
     // A new leader of the control group has only the map to tell it so.
     boolean isBusy = !survey.queues().isEmpty() || !draft.base().seated().isEmpty();
-    for (Shard shard : draft.shards()) {
+    for (Shard shard : plan.mostUrgentFirst()) {
       int interim = isBusy ? plan.interimFor(shard) : 0;
       Shard next = shard.withInterimLeader(interim);
       if (!next.equals(shard)) {
@@ -44,10 +46,19 @@ final class InterimLeaders {
     }
   }
 
+  /** A node takes one shard at a time, so it first relieves the leader that lags most. */
+  private List<Shard> mostUrgentFirst() {
+    return draft.shards().stream()
+        .sorted(Comparator.comparingLong(shard -> -survey.lagMicrosOf(survey.leaderOf(shard.id()))))
+        .toList();
+  }
+
   private void findOccupied() {
     for (Shard shard : before.shards()) {
-      int leader = survey.leaderOf(shard.id());
-      if (shard.leaving().isEmpty() && leader != 0 && leader != shard.leaderForNow()) {
+      // In mid-move no node says that it leads.
+      if (shard.leaving().isEmpty()
+          && survey.canCommit(shard)
+          && survey.leaderOf(shard.id()) != shard.leaderForNow()) {
         occupied.add(shard.leaderForNow());
       }
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -83,7 +84,7 @@ final class SeatPlan {
     }
     boolean follows = followsLeaders();
     List<Integer> aims = follows ? leadersOf(seats) : shareOut(seats);
-    for (int i = 0; i < seats.size(); i++) {
+    for (int i : mostUrgentFirst(seats)) {
       seats.set(i, withStandby(towards(seats.get(i), aims.get(i)), follows));
     }
     Seat first = seats.getFirst();
@@ -95,6 +96,14 @@ final class SeatPlan {
     }
     int spread = Widths.spreadFor(known, width, topology.seatingOf(queue));
     draft.seat(queue, width, seats.isEmpty() ? Seating.NONE : new Seating(seats, spread));
+  }
+
+  /** A node takes one seat at a time, so it first relieves the dispatcher that lags most. */
+  private List<Integer> mostUrgentFirst(List<Seat> seats) {
+    return IntStream.range(0, seats.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(i -> -survey.lagMicrosOf(seats.get(i).dispatcher())))
+        .toList();
   }
 
   /** The seats as they are in effect. The child of a split begins where its parent is. */

@@ -205,6 +205,10 @@ record Survey(
         && heir.lagMicros() <= 2 * Math.max(SlowNodes.LAG_MICROS_MIN, node(holder).lagMicros());
   }
 
+  long lagMicrosOf(int node) {
+    return isResponsive(node) ? node(node).lagMicros() : 0;
+  }
+
   /** A group with no majority cannot change its members, and would only hold up other moves. */
   boolean canCommit(Shard group) {
     return 2 * group.replicas().stream().filter(this::isResponsive).count() > group.target().size();

@@ -114,6 +114,23 @@ final class SeatPlanTest {
     assertThat(workersByNode()).containsKey(2);
   }
 
+  @ParameterizedTest(name = "neighbour {0}")
+  @ValueSource(ints = {0, 1})
+  void aNodeThatReturnsFirstRelievesTheNeighbourThatLags(int neighbour) {
+    cluster.widthAt(45_000, 3_000, 12_000);
+    cluster.away.add(2);
+    cluster.settle();
+    Shard urgent =
+        cluster.map.shards().stream().filter(s -> s.preferredLeader() == 2).toList().get(neighbour);
+    cluster.lagMicros.put(urgent.leaderForNow(), 100_000L);
+    cluster.away.clear();
+    cluster.step();
+
+    assertThat(cluster.map.shards().stream().filter(shard -> shard.leaderForNow() == 2))
+        .extracting(Shard::id)
+        .containsExactly(urgent.id());
+  }
+
   @Test
   void aHandOverIsCalledOffIfItsReceiverFails() {
     cluster.widthAt(45_000, 3_000, 12_000);

@@ -80,6 +80,11 @@ public final class Gateway implements AutoCloseable {
     return server.endPolls().thenCompose(_ -> clusters.settled());
   }
 
+  /** How many HTTP connections are open. Thread-safe. */
+  public int connections() {
+    return server.traffic().connections();
+  }
+
   @Override
   public void close() {
     server.close();

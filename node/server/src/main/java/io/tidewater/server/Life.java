@@ -19,8 +19,10 @@ import io.tidewater.server.net.NativeAcceptor;
 import io.tidewater.server.net.NetLimits;
 import io.tidewater.server.net.OwnAddress;
 import io.tidewater.server.net.Peers;
+import io.tidewater.server.net.PortShares;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
+import io.tidewater.server.runtime.Descriptors;
 import io.tidewater.server.runtime.LagProbe;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.NodeLoop;
@@ -54,6 +56,7 @@ final class Life implements AutoCloseable {
   private final ArrayDeque<AutoCloseable> opened = new ArrayDeque<>();
   private final Security security;
   private final Peers peers;
+  private final PortShares ports = new PortShares(Descriptors.MAX);
   private final Clients clients;
   private final Gateway gateway;
   private final Node node;
@@ -81,7 +84,10 @@ final class Life implements AutoCloseable {
     NodeSettings settings = settingsOf(config, memory, disk);
     var limits =
         new NetLimits(
-            config.connectionsMax(), memory.socketBytes(), memory.unansweredEnqueueBytes());
+            config.connectionsMax(),
+            memory.socketBytes(),
+            memory.unansweredEnqueueBytes(),
+            ports::nativeMax);
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     AddressBook book = Node.identify(disk, settings, random);
     Settings wire = Settings.of(Node.codec()).withFrameMillisMax(20_000);
@@ -108,10 +114,12 @@ final class Life implements AutoCloseable {
       }
 
       clients = new Clients(log, dispatch, loops, () -> node().enqueueTurns(), limits);
+      ports.countNativeBy(clients::connections);
       var acceptor = new NativeAcceptor(book, security, peers, clients, limits);
       Settings listening = wire.withTls(tls == null ? null : tls.nativePort());
       open(loops.front().listen(Addresses.parse(config.listen()), listening, acceptor));
       gateway = open(new Gateway(gatewayOf(config, memory, acceptor)));
+      ports.countHttpBy(gateway::connections);
       open(disk::closeFiles);
       RocksIndex index = open(disk.openIndex(memory.indexBytes(), settings.diskQuotaBytes()));
       Pools pools = open(new Pools(loop, cores));
@@ -155,7 +163,8 @@ final class Life implements AutoCloseable {
     return new GatewaySettings(
         Addresses.parse(config.httpListen()),
         Math.clamp(cores / 2, 1, 8),
-        HttpLimits.forHeap(memory.heapBytes()).withConnections(config.connectionsMax()),
+        HttpLimits.forHeap(memory.heapBytes())
+            .withConnections(config.connectionsMax(), ports::httpMax),
         tls == null ? null : tls.httpPort(),
         () -> tls == null ? Double.POSITIVE_INFINITY : tls.expiry().getEpochSecond(),
         security::tokens,

@@ -76,7 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.secure = secure;
     surplus =
-        server.traffic.connections.incrementAndGet() > server.limits.connections()
+        server.traffic.connections.incrementAndGet() > server.limits.connectionsNow()
             && !server.traffic.strangers.evictOne();
     stranger = routes.needsTokens();
     if (stranger && !surplus) {
@@ -425,7 +425,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return new HttpError(
         503,
         "too_many_connections",
-        "this node has its limit of " + server.limits.connections() + " HTTP connections");
+        "this node has its limit of " + server.limits.connectionsNow() + " HTTP connections");
   }
 
   private static HttpError tooLarge() {

@@ -1,6 +1,7 @@
 package io.tidewater.gateway.http;
 
 import java.time.Duration;
+import java.util.function.IntSupplier;
 
 /**
  * What one server allows.
@@ -10,8 +11,10 @@ import java.time.Duration;
  * @param patience for a request's head, for each {@link #PROGRESS_BYTES} of its body, and for a
  *     reader to take any of its reply
  * @param idle how long a connection may go without a request
+ * @param descriptors for how many connections the process has some at present
  */
-public record HttpLimits(int connections, long bufferBytes, Duration patience, Duration idle) {
+public record HttpLimits(
+    int connections, long bufferBytes, Duration patience, Duration idle, IntSupplier descriptors) {
   public static final int BODY_BYTES_MAX = 16 << 20;
   public static final int LINE_BYTES_MAX = 8 << 10;
   public static final int HEADER_BYTES_MAX = 16 << 10;
@@ -29,6 +32,10 @@ public record HttpLimits(int connections, long bufferBytes, Duration patience, D
   static final int READ_BYTES_MIN = 8 << 10;
   static final int READ_BYTES_MAX = 64 << 10;
 
+  public HttpLimits(int connections, long bufferBytes, Duration patience, Duration idle) {
+    this(connections, bufferBytes, patience, idle, () -> Integer.MAX_VALUE);
+  }
+
   public static HttpLimits forHeap(long heapBytes) {
     return new HttpLimits(
         Math.clamp(heapBytes / READ_BYTES_MAX, 256, 20_000),
@@ -37,8 +44,12 @@ public record HttpLimits(int connections, long bufferBytes, Duration patience, D
         Duration.ofMinutes(5));
   }
 
-  public HttpLimits withConnections(int most) {
-    return new HttpLimits(most, bufferBytes, patience, idle);
+  public HttpLimits withConnections(int most, IntSupplier descriptors) {
+    return new HttpLimits(most, bufferBytes, patience, idle, descriptors);
+  }
+
+  int connectionsNow() {
+    return Math.min(connections, descriptors.getAsInt());
   }
 
   /** What one read takes from a socket, and so what each waiting connection can hold uncounted. */

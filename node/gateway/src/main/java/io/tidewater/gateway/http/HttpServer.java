@@ -56,7 +56,7 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     Stalls stalls = new Stalls(System::nanoTime, loops.group());
     var bound =
-        Transport.keepingLittleUnsent(Transport.serverOn(loops.group(), limits.connections()))
+        Transport.keepingLittleUnsent(Transport.serverOn(loops.group(), limits::connectionsNow))
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)

@@ -40,12 +40,17 @@ public final class Clients {
     logDesk = new Desk(log, log.loop()::beatNanos, turns, limits.largeReplies(), _ -> {});
     dispatchDesk =
         new Desk(dispatch, dispatch.loop()::beatNanos, turns, 0, loops.slack()::delivered);
-    seats = new Seats(limits.connectionsMax(), () -> System.nanoTime() / 1_000_000);
+    seats = new Seats(limits::connectionsNow, () -> System.nanoTime() / 1_000_000);
     this.loops = loops;
     this.limits = limits;
     enqueues = new ByteBudget(limits.unansweredEnqueueBytes());
     partialFrames = new ByteBudget(limits.partialFrameBytes());
     proxied = new ByteBudget(limits.proxiedBytes());
+  }
+
+  /** Thread-safe. */
+  public int connections() {
+    return seats.taken();
   }
 
   /** Called on the connection's I/O thread. Without a pass the client may do everything. */

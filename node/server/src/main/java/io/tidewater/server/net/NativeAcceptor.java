@@ -17,7 +17,7 @@ public final class NativeAcceptor implements Acceptor, Pipe.Host {
   private final Security security;
   private final Peers peers;
   private final Clients clients;
-  private final int connectionsMax;
+  private final NetLimits limits;
   private volatile boolean serving;
 
   public NativeAcceptor(
@@ -26,7 +26,7 @@ public final class NativeAcceptor implements Acceptor, Pipe.Host {
     this.security = security;
     this.peers = peers;
     this.clients = clients;
-    this.connectionsMax = limits.connectionsMax();
+    this.limits = limits;
   }
 
   /** The port is bound before recovery, to fail early, but nobody should wait on it meanwhile. */
@@ -42,7 +42,7 @@ public final class NativeAcceptor implements Acceptor, Pipe.Host {
   /** Beyond the limit on clients there is room for peers, so that a crowd cannot lock them out. */
   @Override
   public int connectionsMax() {
-    return connectionsMax + NetLimits.peerConnectionsFor(Descriptors.MAX);
+    return limits.connectionsNow() + NetLimits.peerConnectionsFor(Descriptors.MAX);
   }
 
   @Override

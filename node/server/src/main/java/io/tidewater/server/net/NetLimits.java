@@ -1,23 +1,34 @@
 package io.tidewater.server.net;
 
+import java.util.function.IntSupplier;
+
 /**
  * What the network may make a node hold.
  *
  * @param socketBytes all buffers of partial frames and unsent messages
  * @param unansweredEnqueueBytes beyond this, connections that carry enqueues are not read
+ * @param descriptors for how many clients the process has some at present
  */
-public record NetLimits(int connectionsMax, long socketBytes, long unansweredEnqueueBytes) {
+public record NetLimits(
+    int connectionsMax, long socketBytes, long unansweredEnqueueBytes, IntSupplier descriptors) {
   private static final int PEER_CONNECTIONS_MAX = 4_096;
 
+  public NetLimits(int connectionsMax, long socketBytes, long unansweredEnqueueBytes) {
+    this(connectionsMax, socketBytes, unansweredEnqueueBytes, () -> Integer.MAX_VALUE);
+  }
+
   /**
-   * The clients of each port. Crowds at both must leave descriptors for the node's files and peers.
+   * The clients of each port, while the other has few.
    *
    * @param asked 0 for as many as the memory allows
    */
   public static int connectionsFor(int asked, long memoryBytes, long descriptors) {
-    long spare = descriptors - descriptors / 4 - peerConnectionsFor(descriptors);
     long wanted = asked > 0 ? asked : Math.min(memoryBytes / (128 << 10), 100_000);
-    return (int) Math.min(wanted, spare / 2);
+    return (int) Math.min(wanted, new PortShares(descriptors).nativeMax());
+  }
+
+  int connectionsNow() {
+    return Math.min(connectionsMax, descriptors.getAsInt());
   }
 
   static int peerConnectionsFor(long descriptors) {

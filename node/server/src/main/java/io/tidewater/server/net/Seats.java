@@ -8,6 +8,7 @@ import io.tidewater.transport.TransportException;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ final class Seats {
     }
   }
 
-  private final int seatsMax;
+  private final IntSupplier limit;
   private final LongSupplier millis;
   private final SequencedSet<Seat> silent = new LinkedHashSet<>();
   private final SequencedSet<Seat> bystanders = new LinkedHashSet<>();
@@ -55,8 +56,8 @@ final class Seats {
   private int workers;
   private int producers;
 
-  Seats(int seatsMax, LongSupplier millis) {
-    this.seatsMax = seatsMax;
+  Seats(IntSupplier limit, LongSupplier millis) {
+    this.limit = limit;
     this.millis = millis;
   }
 
@@ -66,6 +67,7 @@ final class Seats {
 
   /** In a full node it takes a silent client's or a bystander's. {@code evict} must not block. */
   synchronized Seat take(Consumer<TransportException> evict) throws TransportException {
+    int seatsMax = limit.getAsInt();
     if (taken >= seatsMax) {
       TransportException full = busy("its limit of " + seatsMax + " client connections");
       Seat oldest = olderThan(SILENT_MILLIS_MIN, silent);
@@ -118,6 +120,7 @@ final class Seats {
           return;
         }
         if (shown == Role.WORKER || shown == Role.PRODUCER) {
+          int seatsMax = limit.getAsInt();
           boolean hasShare =
               shown == Role.WORKER
                   ? workers >= seatsMax - seatsMax / 4

@@ -21,7 +21,7 @@ class SeatsTest {
 
   private long nowMillis;
   private int evicted;
-  private final Seats seats = new Seats(80, () -> nowMillis);
+  private final Seats seats = new Seats(() -> 80, () -> nowMillis);
 
   /** The seats that a crowd of 200 gets. */
   private List<Seats.Seat> crowd(Message request) {
