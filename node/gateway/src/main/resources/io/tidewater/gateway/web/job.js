@@ -57,7 +57,8 @@ async function cancel({ id, key, queue, state, enqueued_at_ms }, onCancelled) {
 
 function progressOf({ parts, completed, dead, cancelled }) {
   const failures = [...(dead ? [`${count(dead)} dead`] : []), ...(cancelled ? [`${count(cancelled)} cancelled`] : [])];
-  const done = parts === null ? `${count(completed)} completed, of a count that is not yet given` : `${count(completed)} of ${count(parts)} completed`;
+  const done =
+    parts === null ? `${count(completed)} completed, of a count that is not yet given` : `${count(completed)} of ${count(parts)} completed`;
   const bar = parts ? [el('progress', { max: parts, value: completed, ariaLabel: 'Completed parts' })] : [];
   return [[done, ...failures].join(', '), ...bar];
 }

@@ -68,7 +68,9 @@ export function showWaiting({ queue, type }, tenant) {
       job.order_key ?? '',
       job.tenant ? link(job.tenant, () => showWaiting({ queue, type }, job.tenant)) : '',
       job.priority,
-      job.state === 'awaiting' ? `awaiting, ${count(job.progress.completed)} of ${job.progress.parts === null ? '?' : count(job.progress.parts)}` : job.state,
+      job.state === 'awaiting'
+        ? `awaiting, ${count(job.progress.completed)} of ${job.progress.parts === null ? '?' : count(job.progress.parts)}`
+        : job.state,
       job.error ?? '',
       job.attempts,
       dateAndTime(job.next_attempt_at_ms ?? job.due_at_ms),
