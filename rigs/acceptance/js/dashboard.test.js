@@ -61,6 +61,19 @@ test('a finished job shows its result as text, and cannot be cancelled', async (
   await page.keyboard.press('Escape');
 });
 
+test("a final job shows its batch's progress as it goes", async () => {
+  const { results } = await call('POST', 'jobs', { jobs: [{ id: 'final-job', queue: 'parts', type: 'f', parts: 2 }] });
+  await page.getByLabel('Job ID').fill('final-job');
+  await page.keyboard.press('Enter');
+  await page.locator('#job[open]').getByText('0 of 2 completed').waitFor();
+  await call('POST', 'jobs', { jobs: [{ queue: 'parts', type: 'p', batch: results[0].batch, part: 0 }] });
+  const { jobs } = await call('POST', 'leases', { queue: 'parts', wait_ms: 5000 });
+  await call('POST', 'outcomes', { outcomes: [{ lease: jobs[0].lease, action: 'complete' }] });
+  await page.locator('#job[open]').getByText('1 of 2 completed').waitFor();
+  await page.keyboard.press('Escape');
+  await call('POST', 'purge', { queue: 'parts' });
+});
+
 test('a job is looked up, and its text stays text', async () => {
   await page.getByLabel('Job ID').fill(markup);
   await page.keyboard.press('Enter');
