@@ -59,3 +59,11 @@ it held enqueues for 2 to 7 s at rates that the nodes had carried before, since 
 Held senders build large batches, which pass a limit in jobs a second in lumps. A cure probably has to share the thread's time between enqueues and workers, and not count jobs.
 
 Thirty such nodes kept up with all that sixteen generators could offer, 180,000 a second, so overload was not reached at that size.
+
+## A node that is full
+
+On six real servers past capacity, with 3,000 producers and 3,750 workers, every node reached its limit of connections after a kill, and throughput fell to 25,000 jobs a second. One thread spent 0.4 of a core on accepting and turning away, and nothing was logged.
+A client took a refusal like any broken connection: it dialled again within half a second, asked witnesses about the node, and asked the other replicas who led, up to twenty times a second. Each of those could need a connection too.
+
+A refusal shows that the node is alive. So the client now asks no witness, asks the replicas every 2 s, and waits eight times as long to dial, up to 4 s. The node warns every 10 s.
+In a unit test with three full nodes, the longer wait alone cut the dials in 8 s from 27 to 9. The cost is up to 4 s before a client finds that there is room. **It has not been run on real machines.**

@@ -229,6 +229,9 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
 
   @Override
   public void closed(String reason) {
+    if (!ended) {
+      peer.setFull(false);
+    }
     broke(null, reason);
   }
 
@@ -239,7 +242,7 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
 
   @Override
   public void turnedAway(String reason) {
-    peer.noteFull();
+    peer.setFull(true);
     broke(null, reason);
   }
 

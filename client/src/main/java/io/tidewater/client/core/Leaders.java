@@ -25,6 +25,9 @@ final class Leaders {
 
   private static final int SLOW_ROUND_FACTOR = 5;
 
+  /** A leader that has no room for this client most likely still leads. */
+  private static final long FULL_ROUND_MILLIS = 2_000;
+
   /** A node that passes requests on may itself be cut off from the shard. */
   private static final int SETBACKS_AN_ENTRANCE = 4;
 
@@ -107,6 +110,9 @@ final class Leaders {
     route.searchingSinceMillis = Math.min(route.searchingSinceMillis, now);
     long gap =
         roundMillis * (now - route.searchingSinceMillis > URGENT_MILLIS ? SLOW_ROUND_FACTOR : 1);
+    if (leader != null && leader.isFull()) {
+      gap = Math.max(gap, FULL_ROUND_MILLIS);
+    }
     if (now >= route.askedAtMillis + gap) {
       route.askedAtMillis = now;
       askReplicas(shard);

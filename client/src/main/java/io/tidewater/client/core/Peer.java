@@ -37,6 +37,10 @@ final class Peer {
 
   private static final long PROBE_GAP_MILLIS = 40;
   private static final long REDIAL_MILLIS_MAX = 500;
+
+  /** A full node turns thousands away, and each try costs it a handshake. */
+  private static final int REDIAL_FACTOR_WHEN_FULL = 8;
+
   private static final long FAILURES_FORGOTTEN_MILLIS = 10_000;
   private static final long UPKEEP_MILLIS = 30_000;
 
@@ -111,7 +115,9 @@ final class Peer {
   boolean isUsable() {
     if (health != Health.UP) {
       probe();
-      suspicion.raiseSoon();
+      if (!full) {
+        suspicion.raiseSoon();
+      }
     }
     return health == Health.UP;
   }
@@ -369,7 +375,7 @@ final class Peer {
     long now = scheduler.now();
     failures = now - failedAtMillis > FAILURES_FORGOTTEN_MILLIS ? 0 : Math.min(failures + 1, 10);
     failedAtMillis = now;
-    long wait = Math.min(10L << failures, REDIAL_MILLIS_MAX);
+    long wait = Math.min(10L << failures, REDIAL_MILLIS_MAX) * (full ? REDIAL_FACTOR_WHEN_FULL : 1);
     probeNotBeforeMillis = now + wait / 2 + cluster.random.nextLong(wait / 2);
     health = Health.DOWN;
     denial = code;
@@ -384,9 +390,16 @@ final class Peer {
     closeUrgent();
   }
 
-  /** It has turned this client away, so other ways to it would only add to its crowd. */
-  void noteFull() {
-    full = true;
+  /**
+   * Whether it ended the last connection for want of room. It is then alive, so witnesses and other
+   * ways would only add to the crowds.
+   */
+  void setFull(boolean isFull) {
+    full = isFull;
+  }
+
+  boolean isFull() {
+    return full;
   }
 
   void channelIsIdle(Channel channel) {

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a {@link Sweep} one bounded step further, across as many shards as that needs. */
@@ -159,9 +160,9 @@ final class Sweeps {
               freeNames.push(name);
             }
           })
-          .handle((page, thrown) ->
-              thrown == null ? after(left, position, page) : goPast(left, position, thrown))
-          .thenCompose(rest -> rest);
+          .<Supplier<CompletableFuture<JobPage>>>handle((page, thrown) ->
+              () -> thrown == null ? after(left, position, page) : goPast(left, position, thrown))
+          .thenCompose(Supplier::get);
     }
 
     private CompletableFuture<JobPage> goPast(

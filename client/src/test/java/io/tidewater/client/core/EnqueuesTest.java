@@ -50,6 +50,20 @@ final class EnqueuesTest {
   }
 
   @Test
+  void fullNodesAreDialledRarelyAndServeOnceTheyHaveRoom() {
+    cluster.full = true;
+    enqueue("first", 10);
+    cluster.run(3_000);
+    int before = cluster.dials;
+    cluster.run(8_000);
+    assertThat(cluster.dials - before).isLessThanOrEqualTo(4 * 3);
+    cluster.full = false;
+    enqueue("second", 10);
+    cluster.run(4_100);
+    assertThat(cluster.take(Enqueue.class)).isNotEmpty();
+  }
+
+  @Test
   void aSlowLeaderGetsNoRepeatsAndNoMoreThanItsWindow() {
     warmUp();
     IntStream.range(0, 50).forEach(i -> enqueue("job-" + i, 1 << 20));

@@ -302,7 +302,7 @@ class HttpMishapsTest {
         boolean isStopped = !saved.contains("other");
         long floor =
             Long.parseLong(
-                post.headers().firstValue("Tidewater-Serials").orElseThrow().split(",")[0]);
+                post.headers().firstValue("Tidewater-Serials").orElseThrow().split(",", 2)[0]);
         Set<String> done = Set.copyOf(saved);
         LongStream.range(0, Math.min(floor - 1, 1_500))
             .mapToObj(job -> "stuck" + job)

@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Shares a node's client connections, so that no crowd of one kind keeps the others out. Workers
@@ -22,6 +24,8 @@ final class Seats {
   private static final long BYSTANDER_MILLIS_MIN = 250;
 
   private static final long SILENT_MILLIS_MIN = 5_000;
+  private static final long WARNING_GAP_MILLIS = 10_000;
+  private static final Logger LOG = LoggerFactory.getLogger(Seats.class);
 
   enum Role {
     /** It has sent nothing. */
@@ -55,6 +59,8 @@ final class Seats {
   private int taken;
   private int workers;
   private int producers;
+  private long turnedAway;
+  private long warnAtMillis = Long.MIN_VALUE;
 
   Seats(IntSupplier limit, LongSupplier millis) {
     this.limit = limit;
@@ -90,7 +96,12 @@ final class Seats {
         : seats.getFirst();
   }
 
-  private static TransportException busy(String limit) {
+  private TransportException busy(String limit) {
+    turnedAway++;
+    if (millis.getAsLong() >= warnAtMillis) {
+      warnAtMillis = millis.getAsLong() + WARNING_GAP_MILLIS;
+      LOG.warn("This node has {}, and has turned {} away since it started", limit, turnedAway);
+    }
     return new TransportException(TransportException.Kind.BUSY, "the node has " + limit);
   }
 

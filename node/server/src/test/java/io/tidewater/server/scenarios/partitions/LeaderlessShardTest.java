@@ -57,7 +57,7 @@ class LeaderlessShardTest {
     IDS.forEach(cluster::enqueue);
     client = cluster.world.addHost(100, at -> new Poller(cluster.world, at, 1));
     client.start();
-    call(core -> core.bound(SmallCluster.QUEUE));
+    call(core -> core.bound(SmallCluster.QUEUE)).join();
   }
 
   @ParameterizedTest(name = "node {0}")
