@@ -8,7 +8,7 @@
 
 **Fix.** Jobs that are known to wait in the log count as passed over too.
 
-**Left.** High jobs do not wait for a lower one whose turn has come while it is still being read. It starts when it arrives. Waiting would tie their pace to the lower one's pulls.
+**Left.** High jobs wait up to 100 ms for a lower one whose turn has come while it is still being read, [since they are streamed](../young-jobs.md#what-the-stream-broke). After that it starts when it arrives, as a longer wait would tie their pace to the lower one's pulls.
 
 **Test.** `TurnsTest.aLowerPriorityIsPassedNoMoreOftenThanPromised`, which failed before.
 

@@ -8,4 +8,4 @@
 
 **Why that commit stays.** Without it a broken worker failed 236 jobs of 300, where it now fails 59. That is worse than a wait of seconds. No other fix was tried.
 
-**Test.** `FailedTypesTest.aSparedWorkerWhosePeerHasGoneGetsAGoodJobWithinASecond` is expected to fail. Its job waits 1,200 ms, and 290 with that commit undone. With half as many bad jobs, it waits about half a second either way.
+**Test.** `FailedTypesTest.aSparedWorkerWhosePeerHasGoneGetsAGoodJobWithinASecond` is expected to fail. Its job waits 1,200 ms, and 290 with that commit undone. With half as many bad jobs, it waits about half a second either way. The wait depends on where in a rest the good job comes: since young jobs are streamed, 80 to 120 bad jobs let it start in time, so the test sends 200.
