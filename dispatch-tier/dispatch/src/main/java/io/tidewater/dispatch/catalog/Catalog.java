@@ -430,10 +430,17 @@ public final class Catalog {
     }
   }
 
-  /** Without lingering, as their room is needed. */
+  /** Without lingering, as a worker needs their room. Queues that are left with none go too. */
   public void forgetUnusedPools(long now) {
     for (JobQueue queue : List.copyOf(queues.values())) {
       List.copyOf(queue.pools().values()).forEach(pool -> forgetIfUnused(pool, now));
+      if (!queue.isWanted()) {
+        queue.types().values().stream()
+            .filter(type -> !type.isPinned(now))
+            .toList()
+            .forEach(type -> evict(type, now));
+        forgetIfUnused(queue);
+      }
     }
   }
 
