@@ -122,6 +122,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why is a node slow when it has just started? | [cold-start](cold-start.md) |
 | Is a payload sent to the dispatcher, or referred to? | [payload-to-dispatcher](payload-to-dispatcher.md) |
 | How does the relay feed a dispatcher? | [relay](relay.md) |
+| Why are young jobs streamed, and old backlogs opened gradually? | [young-jobs](young-jobs.md) |
+| How does a small node get warm before it leads? | [warm-return](warm-return.md) |
 | Why do the first seconds of a drain hurt? | [drain-onset](drain-onset.md) |
 | Why did enqueues wait behind a drain? | [urgent-first](urgent-first.md) |
 | Why were enqueues slow in a brownout? | [brownout-tail](brownout-tail.md) |

@@ -48,7 +48,7 @@ The dispatcher holds a type with no strikes only when it is 2.5 s behind, and re
 
 In the logged runs most late jobs had been pushed, and then sat in the buffer beside hundreds of free slots. Runs are timed at the dispatcher, so a strained node makes every type slow.
 
-- A busy type whose 3 ms jobs took half as long again joined the slow types' limit, among 700 types with jobs of 5 s. Now a type does not join while its jobs are under an eighth as long as those.
+- A busy type whose 3 ms jobs took half as long again joined the slow types' limit, among 700 types with jobs of 5 s. Now a type does not join while its jobs are under an eighth as long as those, unless an overload has been found. Without that exception, this rule and the next took one seed of `collapse-and-early-hiccup` to 79.8% of its best, where 80 is the limit. With it the worst of eight seeds is 81.5%, against 87% with neither.
 - One type got four strikes in the stall of a hand-over, and then waited 12 s for its turn among the slow types. Now it is tried again if its last job was far shorter than their line.
 
 [Two further rules](young-jobs-more-ways-out.patch) were rejected.
@@ -70,15 +70,15 @@ The jobs still wait for the start lease, which ends 820 ms after the election. S
 
 A backlog of 300,000 tiny jobs in 100,000 types, with three cold nodes and two workers on four cores. One run each.
 
-| | Finished after 33 s | Leaders changed by themselves |
-|---|---|---|
-| e5dee800 | 2,600 | Every few seconds, all through the run |
-| Gradual | 126,000 | Until about the 20th second |
+| | Finished after 33 s |
+|---|---|
+| e5dee800 | 2,600 |
+| Gradual | 126,000 |
 
 Each round named all types at once, and a dispatcher then sent as many pulls as its buffer had room for, in one message. Either stalled the other side until the round or the term ended, and the next began again.
 `Prefetcher.unblock` also copied every waiting lane three times each 50 ms, which was a third of the dispatcher's samples.
 
-Now the relay names 256 old backlogs for each message that it hears, a dispatcher sends 512 pulls at a time and keeps 8,192 open, and its passes get rarer as the line grows. These were not timed singly.
+Now the relay names 256 old backlogs for each message that it hears, a dispatcher sends 512 pulls at a time and keeps 8,192 open, and its passes get rarer as the line grows. These were not timed singly, and leaders still changed by themselves in that run.
 A fixed rate, such as the prototype's 150 a second, would take eleven minutes for these types.
 
 The same search found that a dispatcher with no worker of a wide queue dropped the queue's record with its last evicted type, and so never asked for workers. Those jobs never ran. A simulated storm showed it, and `SharingTest` now does.
@@ -87,4 +87,27 @@ The same search found that a dispatcher with no worker of a wide queue dropped t
 
 `brownout-short.json` at scale 1 on an idle machine, one run each: 156 µs a job and an enqueue p99 of 14.0 ms at 2876e7fb, against 161 µs and 15.6 ms at 52e0b205. Both passed.
 
-PASSRATES
+| `scripts/pass-rates small 771000 8` | d169ded9 | d6fce8e6 |
+|---|---|---|
+| Runs that pass | 433 of 440 | 433 of 440 |
+| `lone-backlog` | 7 of 8, and 58 of 60 further seeds | 6 of 8, and 58 of 60 |
+| `brownout` at scale 0.02 | 4 | 4 |
+| `takeover-paused` | 7 | 8 |
+| `many-types-medium-on-9` | 7 | 7 |
+
+The model's shard now streams too, and charges as much for a streamed job's read as for a pulled one's.
+
+## At full size
+
+`scripts/small-nodes --quick --seconds 80` with six nodes on an idle machine, seeds 1 and 2. The second row also has [seats](seats.md) and [the warm return](warm-return.md), so it does not say what each gains.
+
+| The longest healthy wait, s | The kill | The return |
+|---|---|---|
+| 52e0b205 | 1.47, 1.76 | 5.7, 4.8 |
+| 8e4e898a | 1.65, 1.73 | 0.28, 0.17 |
+| The aim | 1.5 | 0.5 |
+
+`failover.json` passed its one run at 8e4e898a.
+
+**The kill is no better.** Its slowest enqueue took 0.45 to 0.87 s, and the lost dispatcher's jobs wait 820 ms more for its start lease, which a new leader counts from its own election. That sum is about the wait, though no job was traced in these runs.
+The next step is to count the lease from when a majority last heard the old leader, which voters could say in their votes. That would take the election's time off.

@@ -131,7 +131,9 @@ final class Classifier {
             || flow.strikes(now) == STRIKES_MAX;
     // Runs are timed here, so a strained node slows every type a little.
     boolean callsAnother =
-        completed && search.dwarfs(Math.min((double) run.took(now), conduct.recentRun()));
+        completed
+            && !search.hasFoundOverload()
+            && search.dwarfs(Math.min((double) run.took(now), conduct.recentRun()));
     if ((allSlowed || (!onTime && telling)) && !callsAnother) {
       flow.parole().wasSlow(now);
       setSluggish(flow, true, now);
