@@ -21,6 +21,17 @@ It has no consensus and no sockets, and counts what would be sent. **Fragments w
 | Readable with two disks lost | 100% | 67% | 0% |
 | Syncs that a commit waits for | Any two | Two | All three |
 
+Those counts are from a stall of 2 s, and one of 30 s gave the same within 1%. The times below are from one such run each, on 12 cores of a machine that had other work, with all three logs on one disk.
+
+| | Three copies | Owed | Fragments |
+|---|---|---|---|
+| Commit p50; p99, ms | 1.2; 2.0 | 1.1; 2.3 | 1.0; 1.9 |
+| Cold drain in log order, jobs/s | 348,000 | 493,000 | 418,000 |
+| Cold drain of a rare type, a read at a time, jobs/s | 12,500 | 18,700 | 7,400 |
+| Reading for the repair, jobs/s | | 701,000 | 531,000 |
+
+We expected fragments to lengthen the commit, and here they did not: that disk kept up, and logs on one disk finish together. The first two columns do the same reads for a rare type, so their gap is the noise.
+
 ## What the counts leave out
 
 These are reasoned, not tested.
@@ -33,5 +44,5 @@ These are reasoned, not tested.
 
 ## The choice
 
-Owed payloads. Fragments write 24% less, and pay for it with the slowest of three disks in every commit, twice the reads in a scattered drain, and a new rule for commits and elections.
+Owed payloads. Fragments write 24% less, and pay for it by needing all three nodes for that, twice the reads in a scattered drain, and a new rule for commits and elections.
 They would be worth another look for five copies, where a commit could wait for four nodes.

@@ -42,7 +42,7 @@ It indexes such a job like any other, with its whole length and with offset 0, w
 The signal is the log's own writes, timed on the writer's thread so that a busy loop does not pass for a slow disk. Writes of 10 ms or more fill a bucket that leaks 1% of the time, since the limit is on a p99. Each counts for at most 20 ms, so one hiccup is no reason.
 
 Putting payloads off cures the symptom, so the signal cannot say when to stop. The verdict is held for 30 s, and for twice as long whenever it returns within that time, up to 8 minutes. A stall of an hour thus tries three copies about ten times, by arithmetic.
-Payment needs no signal of its own. It starts when the debt has not grown for 3 s, newest spill first, since a drain takes the oldest. It rests in proportion if the log had a slow write meanwhile.
+Payment needs no signal of its own. It starts when the debt has not grown for 3 s, unless it would lapse within a minute at its present pace. The newest spill goes first, since a drain takes the oldest. It rests in proportion if the log had a slow write meanwhile.
 
 Two rules of trailing had to change:
 
@@ -58,3 +58,57 @@ Two rules of trailing had to change:
 | Spill files stayed for ever, in 68 of 120 seeds | A file with only owed records has no bytes, and deletion was skipped when no bytes were to be freed |
 | A debt stood for 60 s | A fetch that timed out counted as time spent in the log's way, and the rest was 15 times that |
 
+Reading the manual found one more. It tells an operator to take the next disk once `/readyz` answers. But a debtor that leads passes on the cut entries in its own log, so a holder on an old disk could have the whole log and not the payloads.
+A node that has just come back is therefore not ready while it owes what no majority has. Others stay ready, or one dead node would take all three out of a load balancer.
+
+## Planted mistakes
+
+| Mistake | The model's 150 random runs | Its written tests | The simulator |
+|---|---|---|---|
+| An entry is cut before its commit, and counts for it | 23 fail, but none did until we added a check for it | Pass | A saved job is lost, in the first two seeds |
+| Any strained follower gets cut entries | 1 fails | Fail | 120 seeds pass |
+| A debt may stand without a majority | Pass | Fail | Not run |
+| A change of voters counts a debtor | Pass | Fail | Not run |
+| A holder on an old disk counts | Pass | Fail | Not run |
+| A debtor reports itself whole | Not noted | Fail | Not run |
+| A restart forgets the debt | | `DebtTest` fails | 120 seeds pass |
+
+So random runs are weak here. The invariants overlap: a wrongly cut payload is still owed, urgently and visibly, and a lost disk is refilled from the other holder. It takes two mistakes, or two disks, to lose a job, and the written tests carry the rest.
+
+## Fault tests
+
+| Run | Result |
+|---|---|
+| 3,000 runs of the consensus model, on the first version | All pass |
+| 1,200 storms with slow disks, in which about 14,000 disks were to be wiped, rolled back or damaged, less those withheld to keep a good copy. Payloads were fetched in 983 | No job lost. One broke `STALE_IS_FINAL` under clock jumps |
+| 1,200 more seeds of every weather | No job lost. One showed a waiting job as dispatched |
+| 1,000 more storms, on the code as it landed. Payloads were fetched in 832 | All pass |
+| `tidewater chaos` for ten faults at 400 sends a second, on a build that takes every disk for strained | No promise broken among 74,836 jobs. Its four cores were overloaded, so it missed eight of its ten failover times, and three promises had no case, which fails a run |
+
+Neither failed seed involves a payload, as far as its report shows, and neither was traced further. Nor was one of the first 120, in which a script's job stayed because the script waited for another shard.
+
+## Measurements
+
+`brownout.json` at scale 1, with three nodes on the one disk of an otherwise idle 32-core virtual machine.
+
+| Build | Machine, run | Enqueue p99; p99.9, ms | MB/s in the stall; in the recovery | p99 in the stall, the recovery and the last 30 s | Server CPU a job, µs |
+|---|---|---|---|---|---|
+| 187760d2, which cuts nothing | A, second | **85; 260: fails** | 400; 387 | 97, 230, 19 | 127 |
+| The same, cutting | A, first | 16.8; 55: passes | 373; 282 | 19, 18, 40 | 126 |
+| As it landed in 092ec5a5, but for other changes of that quarter of an hour | B, first | 18.1; 43: passes | 386; 274 | 19, 36, 7 | 124 |
+
+These are single runs, and only the first two share a machine and a seed. They were not alternated, and the run that failed had the disk that the other had just used. Two passes do not show six of six.
+Payloads were first put off about 20 s into the stall, so most of the gain is in the recovery. On B the cold start's slow writes also set it off, for a minute.
+
+The first version's worst phase was the last, while it paid. Reading the code gave three causes, which we fixed together and did not trace:
+it checked a whole spill's records in one turn of the loop, it listed them again at every tick while it waited for its turn, and it paid debts that the drain was about to take away.
+B's recovery is the weak phase now. It read 57 MB/s, as the log was bypassing the page cache.
+
+## What is not done
+
+- **A debtor that leads has not been timed under load.** Each of its reads is a request to a holder, which reads the jobs singly, without [the passes in log order](write-once.md#draining). On a cold disk that drains more slowly.
+- **A repeat of an ID of over 48 bytes,** at a debtor that leads, is answered `unknown` until `Repair` has fetched the record, and is logged as damage.
+- **After both holders are lost,** `Repair` gives up about 5,000 payloads a second, by its constants, and the empty replicas wait for that. A debt of millions would take many minutes.
+- **A stall of an hour has not been run.** `DebtTest` holds a debt for a simulated minute.
+- The planner does not know of debts. It repairs no shard sooner for one, and a preferred leader that owes does not get its shard until it has paid.
+- The rehearsal has no cut entry, so that code is compiled when it is first needed.
