@@ -111,6 +111,24 @@ A shortage of stranded types can be larger, with up to 256 names. Producers' con
 Every worker now counts once, at the first of its dispatchers. 1,500 workers of 16 slots on six nodes that take 600 each got one dispatcher at 18d105af, and get six.
 A worker uses at most four dispatchers, so a few large ones would have to go round a wider queue, which once halved a lone worker's rate. Their queue is kept to four dispatchers for each of them instead.
 
+**The ports share their descriptors.** Six four-core servers with 20,000 open files collapsed in a storm of dials at 6,250 clients each, while as many were kept for an HTTP port that nobody used.
+A fixed uneven split would only have moved that to clusters that use HTTP. Each port may now use what the other does not, but for an eighth (`PortShares`). Those servers have not yet been measured with it.
+
+## Isolation, and the promises
+
+`scripts/pass-rates`, for the small scenarios with several dispatchers. The model's shards move as abruptly as before, so this tests the lending and the strikes, and not the steps.
+
+| Seeds that pass | Before | After |
+|---|---|---|
+| Seeds 5100 to 5111, at 8182d876 and a build just after 8e4e898a: seven scenarios | 84 of 84 | 84 of 84 |
+| The same: `takeover-paused`; `many-types-medium-on-9` | 12; 11 of 12 | 11; 10 of 12 |
+| Seeds 7300 to 7327, at 2876e7fb and 99120919: those two | 28; 27 of 28 | 27; 27 of 28 |
+
+So two marginal scenarios missed 5 times in 80, against twice. That is too few to tell from chance, and the misses were not traced. The later builds have other changes too.
+
+The simulator's queues are seldom busy enough for seats. With `BUSY_QUEUE_JOBS_PER_SECOND` set to 2 in a scratch build, seeds 520000 to 520083 took 1,134 steps of hand-overs, and none failed. Its ordinary sweeps should get that threshold from `Pacing`.
+`SeatHandOverTest` takes whole nodes through drains and restarts, with a limit on concurrency too.
+
 ## Real nodes
 
 `scripts/small-nodes --quick` with three nodes, on four cores of a busy machine. Each is one run, and none checked its jobs off.
@@ -124,6 +142,10 @@ A worker uses at most four dispatchers, so a few large ones would have to go rou
 
 **With one core for the load, the figure is the generator's.** That core was 70% busy in calm, and had no idle time for 4 s after the kill. Both survivors' slots filled with jobs that had not been reported, and did so again for 0.7 s when 630 workers read the new map.
 With two cores, 180 of the dead node's 216 workers were at the deputy within 0.4 s, and the rest came as their slots fell free.
+
+On 27 two-core servers at e5dee800, the longest healthy wait was 2.9 s after a kill, 8 to 18 s after that node's return, and under 2 s after joins; one run.
+After a zone's return, five of nine nodes led again within 12 s, and the last after 47. Their second leads followed the first within 0.4 s: in mid-move no node says that it leads, which the planner took for a move that had ended.
+That is fixed, and a node now first relieves whichever holder lags most. Neither change has been timed.
 
 ## What is left
 
