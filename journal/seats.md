@@ -139,9 +139,16 @@ The simulator's queues are seldom busy enough for seats. With `BUSY_QUEUE_JOBS_P
 | 8e4e898a | 1 | 4.65 | Void: the node rebuilt the program |
 | The same, with probes | 1 | 4.77 | |
 | The same | 2 | 1.99 for one type, 1.04 for the rest | |
+| dd247e92 | 1 | 1.78 | 0.36 as the lead moved, and 3.3 after the jobs did |
 
 **With one core for the load, the figure is the generator's.** That core was 70% busy in calm, and had no idle time for 4 s after the kill. Both survivors' slots filled with jobs that had not been reported, and did so again for 0.7 s when 630 workers read the new map.
 With two cores, 180 of the dead node's 216 workers were at the deputy within 0.4 s, and the rest came as their slots fell free.
+
+On an idle machine, in two runs of each build, the kill cost 1.65 and 1.73 s at 8e4e898a, against 1.47 and 1.76 at 52e0b205. **So seats gained nothing there, and the aim of 1.5 s is missed.**
+The return cost 0.28 and 0.17 s against 5.7 and 4.8, but those runs ended 27 s after the node's start. In the last row above, a node that warms up first took its lead after 29 s and its seat after 33.
+So they show that the start is calm, and very probably not the hand-over. **The aim of 0.5 s for a return is not shown.** The wait in that row began when the new dispatcher got its first jobs, and was not traced.
+
+`failover.json` passed at 8e4e898a, and so did `idle-workers.json`, with about 3,350 connections a node. Each is one run.
 
 On 27 two-core servers at e5dee800, the longest healthy wait was 2.9 s after a kill, 8 to 18 s after that node's return, and under 2 s after joins; one run.
 After a zone's return, five of nine nodes led again within 12 s, and the last after 47. Their second leads followed the first within 0.4 s: in mid-move no node says that it leads, which the planner took for a move that had ended.
@@ -149,6 +156,7 @@ That is fixed, and a node now first relieves whichever holder lags most. Neither
 
 ## What is left
 
+- A join, a drain and a restart in turn were timed only in simulation, where work takes no time.
 - Steps are timed. The planner does not know that the workers have arrived, only that the node still keeps up.
 - The second lead of a returning node and its first seat may come in the same plan.
 - `Arrivals`, `QueueWatch` and the part of `Feeds` that divides slots are still there. Without the first, a crowd dials one node before its queue has widened.
