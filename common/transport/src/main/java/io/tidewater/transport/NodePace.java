@@ -4,6 +4,7 @@ import io.tidewater.protocol.message.Message;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's beat: a share of the time that its clients take to come back, to it or to another node.
@@ -27,6 +28,7 @@ public final class NodePace implements Pace {
   private static final double BUSY_READS_PER_SECOND = 8_000;
 
   private final int beatsPerVisit;
+  private final long beatNanosMax;
   private final LongSupplier harmlessNanos;
   private final LongSupplier wallNanos;
 
@@ -43,14 +45,25 @@ public final class NodePace implements Pace {
    * owner knows a longer beat to be harmless.
    */
   public NodePace(int beatsPerVisit, LongSupplier harmlessNanos) {
-    this(
-        beatsPerVisit,
-        harmlessNanos,
-        () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) * 1_000);
+    this(beatsPerVisit, harmlessNanos, NodePace::wallNanos);
   }
 
   NodePace(int beatsPerVisit, LongSupplier harmlessNanos, LongSupplier wallNanos) {
+    this(beatsPerVisit, BEAT_NANOS_MAX, harmlessNanos, wallNanos);
+  }
+
+  /** For a gateway, whose requests may wait for a shard's beat as well. */
+  public static NodePace ofGateway(int beatsPerVisit) {
+    return new NodePace(beatsPerVisit, BEAT_NANOS_MAX / 2, () -> 0, NodePace::wallNanos);
+  }
+
+  private static long wallNanos() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) * 1_000;
+  }
+
+  private NodePace(int beatsPerVisit, long beatNanosMax, LongSupplier harmlessNanos, LongSupplier wallNanos) {
     this.beatsPerVisit = beatsPerVisit;
+    this.beatNanosMax = beatNanosMax;
     this.harmlessNanos = harmlessNanos;
     this.wallNanos = wallNanos;
   }
@@ -61,7 +74,7 @@ public final class NodePace implements Pace {
   }
 
   @Override
-  public void heard(Visitor client, Message latest) {
+  public void heard(Visitor client, @Nullable Message latest) {
     int periods = client.visitIn(period);
     reads++;
     clients += periods == 0 ? 0 : 1;
@@ -90,7 +103,7 @@ public final class NodePace implements Pace {
     boolean isCrowd = clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN;
     long ofVisit = isCrowd ? (long) (elapsedNanos * clients / roundTrips / beatsPerVisit) : 0;
     long harmless = reads == 0 ? 0 : Math.min(harmlessNanos.getAsLong(), HARMLESS_NANOS_MAX);
-    long nanos = Math.max(Math.min(ofVisit, BEAT_NANOS_MAX), harmless);
+    long nanos = Math.max(Math.min(ofVisit, beatNanosMax), harmless);
     if (nanos >= BEAT_NANOS_MIN) {
       return Long.highestOneBit(nanos);
     }

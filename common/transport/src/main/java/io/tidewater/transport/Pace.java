@@ -1,6 +1,7 @@
 package io.tidewater.transport;
 
 import io.tidewater.protocol.message.Message;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How often an I/O thread reads its clients. Waking a thread costs more than handling a message, so
@@ -10,8 +11,8 @@ public interface Pace {
   /** The present time between beats, or 0 while there are none. For any thread. */
   long beatNanos();
 
-  /** Counts a read of messages from a client. */
-  default void heard(Visitor client, Message latest) {}
+  /** Counts a read of messages from a client. Null stands for a request over HTTP. */
+  default void heard(Visitor client, @Nullable Message latest) {}
 
   /** Follows each look at the sockets, and returns when the next is due. */
   long nextBeat(long startNanos, int events, long nowNanos);

@@ -154,7 +154,7 @@ public final class Transport implements AutoCloseable {
     return threadOf(group.next());
   }
 
-  private IoThread threadOf(EventLoop loop) {
+  public IoThread threadOf(EventLoop loop) {
     return Objects.requireNonNull(threads.get(loop), "the thread is another transport's");
   }
 

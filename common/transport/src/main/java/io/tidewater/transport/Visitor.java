@@ -2,6 +2,7 @@ package io.tidewater.transport;
 
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link NodePace} remembers of one connection. */
 public final class Visitor {
@@ -23,7 +24,7 @@ public final class Visitor {
    * How many answers it may have waited for in turn since its last visit, from any node. Serials
    * count its jobs to all of them, and the floor is the first that has no answer.
    */
-  double roundTripsUpTo(Message latest) {
+  double roundTripsUpTo(@Nullable Message latest) {
     if (!(latest instanceof ShardRequest.Enqueue enqueue) || enqueue.serials().length == 0) {
       return 1;
     }

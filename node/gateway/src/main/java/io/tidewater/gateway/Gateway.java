@@ -8,6 +8,7 @@ import io.tidewater.gateway.http.HttpServer;
 import io.tidewater.gateway.http.LoopsInUse;
 import io.tidewater.gateway.http.OriginGuard;
 import io.tidewater.gateway.metrics.Metrics;
+import io.tidewater.transport.NodePace;
 import io.tidewater.transport.Transport;
 import io.tidewater.transport.Uncaught;
 import java.io.IOException;
@@ -22,6 +23,9 @@ import java.util.concurrent.Executors;
 public final class Gateway implements AutoCloseable {
   private static final long CHECK_MILLIS = 100;
 
+  /** So a caller that waits for each answer loses a sixth of its time at most. */
+  private static final int BEATS_PER_VISIT = 6;
+
   private final Transport transport;
   private final ExecutorService heavyWork;
   private final Clusters clusters;
@@ -29,7 +33,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Throws {@link java.net.BindException} if the port cannot be had. */
   public Gateway(GatewaySettings settings) throws IOException {
-    transport = new Transport(settings.threads());
+    transport = Transport.ofNode("http", settings.threads(), () -> NodePace.ofGateway(BEATS_PER_VISIT));
     LoopsInUse loops = LoopsInUse.of(transport);
     loops.startReviews();
     heavyWork =

@@ -114,6 +114,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else {
       if (message instanceof HttpRequest) {
         headReadAtNanos = stalls.nowNanos();
+        seat.heardRequest();
       }
       held.add((HttpObject) message);
       advance();

@@ -1,7 +1,9 @@
 package io.tidewater.gateway.http;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
+import io.tidewater.transport.Pace;
 import io.tidewater.transport.Transport;
 import io.tidewater.transport.Uncaught;
 import java.lang.management.ManagementFactory;
@@ -52,6 +54,10 @@ public final class LoopsInUse {
   /** Its {@code next} is always one that is in use. */
   EventLoopGroup group() {
     return transport.group();
+  }
+
+  Pace paceOf(EventLoop loop) {
+    return transport.threadOf(loop).pace();
   }
 
   int count() {

@@ -1,11 +1,14 @@
 package io.tidewater.gateway.http;
 
 import io.netty.channel.Channel;
+import io.tidewater.transport.Visitor;
 
 /** The event loop of one connection, which follows the {@link LoopsInUse}. */
 final class Seat {
   private final LoopsInUse loops;
   private final Channel channel;
+  private final Visitor visitor = new Visitor();
+  private boolean hadRequest;
   private int takenAmong;
   private boolean moving;
 
@@ -42,6 +45,17 @@ final class Seat {
             arrive.run();
           }
         });
+  }
+
+  /**
+   * Counts a request towards its loop's beat. A connection's first does not count, because accepting
+   * it and each step of a handshake would wait for a beat too.
+   */
+  void heardRequest() {
+    if (hadRequest) {
+      loops.paceOf(channel.eventLoop()).heard(visitor, null);
+    }
+    hadRequest = true;
   }
 
   /** For any thread. */
