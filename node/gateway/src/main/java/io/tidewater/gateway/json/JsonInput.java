@@ -1,6 +1,5 @@
 package io.tidewater.gateway.json;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.protocol.Limits;
@@ -38,6 +37,7 @@ public final class JsonInput {
 
   private static final int OBJECT_OVERHEAD_BYTES = 320;
   private static final int FIELD_OVERHEAD_BYTES = 48;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -87,17 +87,26 @@ public final class JsonInput {
    * too, as telling it apart would cost as much as parsing.
    */
   public static long overheadOf(byte[] json, int from, int to) {
-    String text = new String(json, from, to - from, ISO_8859_1);
-    return OBJECT_OVERHEAD_BYTES * count(text, '{') + FIELD_OVERHEAD_BYTES * count(text, ':');
+    ByteBuffer words = ByteBuffer.wrap(json);
+    long objects = 0;
+    long fields = 0;
+    int at = from;
+    for (; at <= to - Long.BYTES; at += Long.BYTES) {
+      objects += count(words.getLong(at), '{');
+      fields += count(words.getLong(at), ':');
+    }
+    for (; at < to; at++) {
+      objects += count(json[at], '{');
+      fields += count(json[at], ':');
+    }
+    return OBJECT_OVERHEAD_BYTES * objects + FIELD_OVERHEAD_BYTES * fields;
   }
 
-  /** A string's search is vectorised, and a loop over bytes is not. */
-  private static long count(String text, char wanted) {
-    long count = 0;
-    for (int at = text.indexOf(wanted); at >= 0; at = text.indexOf(wanted, at + 1)) {
-      count++;
-    }
-    return count;
+  /** Among eight bytes, with no branch. A search would stop at each colon of a payload of JSON. */
+  private static int count(long bytes, char wanted) {
+    long differences = bytes ^ (EACH_BYTE * wanted);
+    long lowBits = 0x7f * EACH_BYTE;
+    return Long.bitCount(~(((differences & lowBits) + lowBits) | differences | lowBits));
   }
 
   /** Enters an object. Returns the name of its first field that is not null, or null if none. */
