@@ -15,8 +15,8 @@ import java.util.stream.StreamSupport;
  * spends nearly twice as much on it: see journal/single-jobs.md.
  */
 public final class LoopsInUse {
-  private static final double FULL = 0.65;
-  private static final double ROOMY = 0.45;
+  private static final double FULL = 0.85;
+  private static final double ROOMY = 0.65;
   private static final long ROOMY_NANOS = 1_000_000_000;
   static final long REVIEW_NANOS = 100_000_000;
 

@@ -16,8 +16,8 @@ class LoopsInUseTest {
 
   @Test
   void itSettlesOnAsFewAsHaveRoomAndSpreadsAtOnce() {
-    assertThat(countAfter(100, 1.2)).isEqualTo(3);
-    assertThat(countAfter(100, 1.8)).as("somewhat more load moves nobody").isEqualTo(3);
+    assertThat(countAfter(100, 1.8)).isEqualTo(3);
+    assertThat(countAfter(100, 2.4)).as("somewhat more load moves nobody").isEqualTo(3);
     assertThat(countAfter(5, 0)).as("nor does a short lull").isEqualTo(3);
     assertThat(countAfter(100, 0)).isEqualTo(1);
     assertThat(countAfter(1, 1)).isEqualTo(8);
