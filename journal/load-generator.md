@@ -49,3 +49,14 @@ found two faults in isolation, on traffic unlike that of the brownout file:
 
 - `shifting`: after one database recovered and another went slow, types of the recovered one still waited 4.1 s at p99.
 - `mixed-sizes`: eight types of large jobs took slots at only 22 a second, were never limited, and in the end kept small jobs waiting 4 s.
+
+## A slow machine or a slow queue
+
+Runs of one commit passed and failed by machine, and the report could not say why. Each phase now shows a small synced write beside the data, the device's traffic and the stolen CPU.
+In the first two brownouts that missed their enqueue p99 since, that write had a p99 of 25 to 39 ms in the stall and the recovery. A write that falls due during a stall counts its wait, or a stall of a second would be one sample.
+
+The lag of the pacer shows only that thread. A saturated I/O thread of the generator delays answers unseen, so the report also gives the time for which the busiest one ran or waited for a core. That voids nothing, since a slow client is the product's fault too.
+
+A merge of 100 million jobs did not end. It checked on one core, sorted every send for each percentile, and looked up every unfinished job with its payload, at about 4,000 a second on three small nodes.
+Now the check runs on all cores and percentiles are counted: made-up records of 101 million sends took 36 s on four cores, without reading the files. Look-ups stop after 15 s, but only in a merge, and only once the run has failed anyway.
+Those that are made are spread over the run, so a loss of one job in a thousand would still show. We did not take the queue's own count for the rest, as its word is not evidence.

@@ -75,3 +75,32 @@ One run of the same workload on the idle machine at 0cf6099f. It has the changes
 | The writers' CPU, ms a second | 477 | 671 | 699 |
 
 The writers' CPU did not fall: three nodes now make 2,100 to 2,300 syncs a second, where they made 1,700. At about 250 µs each, fewer syncs are the way to less. At scale 0.6 a node made 350 a second, and the writers took 10 µs a job, calm or stalled.
+
+## Pages ahead of the writer
+
+A later trace, of 18d105af, found two faults. On a virtual machine's fresh memory the writer's copy took 3.6 ns a byte, against 1.0 later. And the log answered slow pages by writing past the cache,
+so that the drain read up to 208 MB/s from a disk that was already the limit.
+
+Now the thread that creates a segment's file also allocates it and reads it through. An allocated file reads as zeros with no help from the disk, so that only fills the page cache. The reading is no chore, and the writer never waits for it.
+The bypass for slow pages is gone.
+
+One writer in C, with a sync after each 300 KB, on ext4 and Linux 6.18. Each cell has two runs of 40 segments, in µs a write.
+
+| The file is made ready by | The helper's CPU | The writer's copy | Its CPU in the sync | Its whole time |
+|---|---|---|---|---|
+| Nothing | 0 | 455, 236 | 147, 114 | 1,238, 784 |
+| `fallocate` | 1, 0 | 420, 217 | 136, 107 | 1,162, 765 |
+| That and `POSIX_FADV_WILLNEED`, as in the prototype | 449, 238 | 146, 120 | 188, 168 | 970, 780 |
+| **That and `pread`** | 353, 217 | 88, 62 | 131, 109 | 785, 595 |
+| That and a mapping with huge pages | 566, 372 | 97, 74 | 144, 112 | 853, 616 |
+
+We expected the advice to win, as it copies nothing. We suppose that it loses by making small pages, where read-ahead makes large ones.
+
+**No gain was shown in a whole run.** In the one pair of `brownout.json`, the change ran first on a fresh machine and failed at an enqueue p99 of 55 ms, and its parent then passed at 22.
+A small synced write beside them had a p99 of 25 to 31 ms in the first run's stall and recovery, and of 3 and 16 in the second's. The CPU of the calm phases was the same.
+
+**The other bypass stays.** [Removing all of `CacheUse`](log-files-ahead-no-bypass.patch) took the peers' driver flat out from 199,000 jobs/s to 162,000, and from 38 µs a job to 44, in one run each. That bypass begins at 400 MB/s a node, three times the main job's.
+
+An allocation that does not fit is cut back to nothing, and spends no ballast. `scripts/full-disk` gave no wrong answer with `jobs` or `program`.
+The simulator's drives allocate on every node but one. Other tests' drives do so only when asked. With allocation on, three of those no longer reach the state that they set up by counting bytes:
+`WalTest`'s full disk has a segment more, `SalvageTest`'s node has 75 KB left where it should have none, and `LeaseCountsTest`'s first node fills first and gives up the lead.

@@ -106,3 +106,27 @@ The whole of `web-tier.json --door http` passed on an idle 32-core machine at 9a
 
 At 13,400 a second without TLS, one run on a busy machine had a p99 of 24 ms, and the earlier 73 did not return. No listen queue overflowed. The generator spent 18% of its time in `connect`, and its ports were being taken back from `TIME_WAIT`.
 With TLS a third of the node's time on its sockets is inside BoringSSL, and the generator pays as much as the gateway, about 1.1 ms a job.
+
+## A beat for the gateway
+
+At 18d105af a job cost 239 µs over HTTP and 271 over SQS. The gateway's threads took 131 and 154 of that, and woke 0.8 times a job. The aim was three quarters.
+
+The gateway's loops now have a node's two sets of sockets and its [beat](loops-and-beats.md). Callers are read on the beat, and shards' answers at once. The beat is a sixth of the time in which the average kept connection comes back, and at most 2 ms.
+
+`web-tier.json --door http` from 20 to 30 s, on idle 32-core machines, one run a row. A blank row divides the two machines.
+
+| | µs a job | Gateway; its wake-ups a job | Enqueue p50, p99, ms |
+|---|---|---|---|
+| Punctuation counted eight bytes at a time | 240 | 128; 0.8 | 4.1, 11.8 |
+| And a beat of 1 ms | 226 | 117; 0.6 | 4.8, 11.9 |
+| Of 2 ms | 214 | 109; 0.5 | 6.1, 13.4 |
+| That on all eight loops, which would have let `LoopsInUse` go | 237 | 123; 0.7 | 6.0, 14.1 |
+| | | | |
+| 8e4e898a, with none of these | 237 | 125; 0.8 | 3.9, 11.5 |
+| The counting and the beat of 2 ms | 215 | 104; 0.5 | 5.7, 14.0 |
+| **And loops filled to 85%, not 65%** | **189** | 92; 0.4 | 5.8, 13.2 |
+
+So the median pays 2 ms, as a Java producer's does, for a fifth of the CPU. The counting was 2% of a profile, and by itself is within the noise.
+
+What is left: the kernel takes 38 µs of the gateway's 92, and Jackson's reading of the payload about 12. The log's writer still takes 15, against 8 or 9 for Java producers. Each loop's jobs reach a shard separately, and the shard sees too few clients to have a beat of its own.
+Having the gathering client wait for all loops, and the shard for all gateways, is the next thing to try.

@@ -61,7 +61,8 @@ public final class NodePace implements Pace {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) * 1_000;
   }
 
-  private NodePace(int beatsPerVisit, long beatNanosMax, LongSupplier harmlessNanos, LongSupplier wallNanos) {
+  private NodePace(
+      int beatsPerVisit, long beatNanosMax, LongSupplier harmlessNanos, LongSupplier wallNanos) {
     this.beatsPerVisit = beatsPerVisit;
     this.beatNanosMax = beatNanosMax;
     this.harmlessNanos = harmlessNanos;

@@ -37,6 +37,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -240,7 +241,7 @@ final class TransportTest {
     }
 
     @Override
-    public void heard(Visitor client, Message latest) {
+    public void heard(Visitor client, @Nullable Message latest) {
       heard.incrementAndGet();
     }
 

@@ -33,7 +33,8 @@ public final class Gateway implements AutoCloseable {
 
   /** Throws {@link java.net.BindException} if the port cannot be had. */
   public Gateway(GatewaySettings settings) throws IOException {
-    transport = Transport.ofNode("http", settings.threads(), () -> NodePace.ofGateway(BEATS_PER_VISIT));
+    transport =
+        Transport.ofNode("http", settings.threads(), () -> NodePace.ofGateway(BEATS_PER_VISIT));
     LoopsInUse loops = LoopsInUse.of(transport);
     loops.startReviews();
     heavyWork =

@@ -93,7 +93,8 @@ class WalTest {
     int newest = Objects.requireNonNull(wal(cluster, 1).ring().newest()).file().number();
     assertThat(cluster.host(1).drive().fileSizes())
         .containsEntry("wal/" + (newest - 1), wal(cluster, 1).ring().segmentBytes())
-        .containsEntry("wal/" + (newest + 1), allocates ? wal(cluster, 1).ring().segmentBytes() : 0);
+        .containsEntry(
+            "wal/" + (newest + 1), allocates ? wal(cluster, 1).ring().segmentBytes() : 0);
   }
 
   @Seeds

@@ -48,8 +48,8 @@ final class Seat {
   }
 
   /**
-   * Counts a request towards its loop's beat. A connection's first does not count, because accepting
-   * it and each step of a handshake would wait for a beat too.
+   * Counts a request towards its loop's beat. A connection's first does not count, because
+   * accepting it and each step of a handshake would wait for a beat too.
    */
   void heardRequest() {
     if (hadRequest) {

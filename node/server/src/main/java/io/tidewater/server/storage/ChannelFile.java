@@ -20,8 +20,10 @@ final class ChannelFile implements DiskFile {
   private static final int STEP_BYTES = 512 << 10;
 
   private static final long SHRINK_STEP_BYTES = 2 << 20;
+
   /** The types of ext4, XFS and tmpfs. */
-  private static final Set<Long> RESERVING_TYPES = Set.of(FreeSpace.EXT_TYPE, 0x58465342L, 0x01021994L);
+  private static final Set<Long> RESERVING_TYPES =
+      Set.of(FreeSpace.EXT_TYPE, 0x58465342L, 0x01021994L);
 
   private static final Object SHRINKING = new Object();
 
