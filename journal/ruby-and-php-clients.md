@@ -22,9 +22,31 @@ Numbering makes a resend exact, but each request would be a new sender, and a sh
 - **Always number.** Past that rate, `Resends` answers `unknown` to every resend that has no recorded answer, from any HTTP client. A PHP tier would spoil the failovers of the Node.js services beside it.
 - **Number, and drop the numbers after such an `unknown`.** This was the plan until that code was read. It mends PHP's own resends and not the others'.
 - **One sender for each PHP process, with serials from the clock.** Plain PHP keeps nothing between requests, so the name would come from the host and process ID. Those repeat across containers, and a job would get another's answer and be lost.
-- **Resend under one ID, unnumbered.** Chosen. A second job needs the first to finish between two tries. `longLived` numbers the jobs, for daemons, and the suite's tests of exact resends run with it.
+- **Resend under one ID, unnumbered.** Chosen at first, on the guess that a job would seldom finish between two tries. It was wrong: see below.
+- **Number, but have shards record each job on disk.** Chosen. SQS calls already had such records, for the same reason, so `Tidewater-Short-Lived` only selects them. `longLived` keeps the mark in memory, for daemons.
 
-These were judged from the code, and not measured. Persistent sockets were left out too: a request that dies amid an exchange would leave its reply for the next request to read as its own.
+The first three were judged from the code, and not measured.
+
+### Why a frozen node ran jobs twice
+
+The kernel of a frozen process still accepts connections and their requests. The client leaves after two seconds and saves the job elsewhere, where it finishes. The node wakes, reads the request, and finds the ID free.
+Six PHP loops made a new client for each job, and one node of three was stopped for 7 s.
+
+| | Jobs | Ran twice |
+|---|---|---|
+| Unnumbered, in clear | 666 | 18, which is each request that chose the frozen node |
+| Unnumbered, with TLS | 620 | 1. The others never got past the handshake |
+| Recorded on disk, in clear | 988 | 0 |
+| The same with TLS | 660 | 0 |
+| The same through nginx, stopped for 19 s | 1,959 | 0. Two requests waited 16 s |
+
+Refusing enqueues after a stall, as is done for cancels, would have mended most of these. It would not mend a job that was saved just before the freeze, with its reply unsent.
+The records did not show in the time of single jobs: 186 to 285 jobs/s without, and 202 to 351 with, in turns. At 1,000 a call it was 34,800 to 53,600 without and 27,100 to 39,900 with, which may be a cost.
+A record cannot hold a batch's handle, so a request with a final job takes a sender's mark after all.
+
+### Connections
+
+Persistent sockets were left out too: a request that dies amid an exchange would leave its reply for the next request to read as its own.
 The client has its own small HTTP reader, as cURL is an optional extension, and PHP's HTTP stream can neither say whether a request was sent nor wait on while it probes the node.
 
 ## Where the Ruby worker differs from Python's
@@ -36,7 +58,7 @@ The client has its own small HTTP reader, as cURL is an optional extension, and 
 
 ## Types
 
-Debian and conda-forge have no static checker for either language: no Steep, Sorbet or PHPStan. The gem's public calls have RBS signatures, which `rbs validate` checks, and which a test enforces while it makes each call.
+Debian and conda-forge have no static checker for either language: no Steep, Sorbet, PHPStan or Psalm. npm has Intelephense, which is a language server for editors under a licence of its own. The gem's public calls have RBS signatures, which `rbs validate` checks, and which a test enforces while it makes each call.
 PHP's declarations are enforced as it runs, under `strict_types`. Nothing checks the array types in its comments.
 
 ## Runs

@@ -18,6 +18,23 @@ public record Origin(long sender, long floor, long serial, Doubt doubt) {
 
   private static final long ANY_CALLER = Long.MIN_VALUE + 1;
 
+  /** The bits that tell lasting senders apart. The others are those of {@link #LASTING}. */
+  private static final long OWN_BITS = (1L << 44) - 1;
+
+  private static final long LASTING = 0x1A571L << 44;
+
+  /**
+   * A sender that shards remember however long it is silent, as it keeps its serials in a database.
+   * One random sender in a million is such a one by chance, which costs a little memory.
+   */
+  public static long lastingSender(long random) {
+    return LASTING | (random & OWN_BITS);
+  }
+
+  public static boolean isLasting(long sender) {
+    return (sender & ~OWN_BITS) == LASTING;
+  }
+
   /**
    * Of a job whose producer has no serials, but gives each call a random number that its resends
    * repeat. From cluster format 4.

@@ -84,6 +84,7 @@ public final class Main {
         WorkersCommand.class,
         JobCommands.class,
         BatchCommands.class,
+        OutboxCommands.class,
         DeadCommands.class,
         PolicyCommands.class,
         PolicyCommands.Pause.class,

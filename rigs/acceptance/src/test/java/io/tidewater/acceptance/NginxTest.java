@@ -1,15 +1,15 @@
 package io.tidewater.acceptance;
 
-import io.tidewater.cli.Main;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
+import io.tidewater.cli.Main;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +36,10 @@ class NginxTest {
     ClientPackages.install();
     cluster =
         LocalCluster.start(
-            new LocalCluster.Settings(directory).secure(true).memoryBytes(512 << 20).quotaBytes(1 << 30));
+            new LocalCluster.Settings(directory)
+                .secure(true)
+                .memoryBytes(512 << 20)
+                .quotaBytes(1 << 30));
     token = cluster.access().token();
     int port = LocalCluster.findFreePorts(2);
     inClear = "127.0.0.1:" + port;
@@ -44,7 +47,13 @@ class NginxTest {
     Path authority = requireNonNull(cluster.access().authority());
     // The nodes get a name that nginx can check, as the manual says, and load it by themselves.
     Path certificates = authority.resolveSibling("127.0.0.1");
-    assertThat(Main.commandLine().execute("certs", "--dir", authority.getParent().toString(), "127.0.0.1,tidewater.internal"))
+    assertThat(
+            Main.commandLine()
+                .execute(
+                    "certs",
+                    "--dir",
+                    authority.getParent().toString(),
+                    "127.0.0.1,tidewater.internal"))
         .isZero();
     String site =
         Files.readString(Path.of("../../deploy/nginx.conf"))
@@ -53,7 +62,10 @@ class NginxTest {
             .replace("/etc/tidewater/proxy", certificates.resolve("node").toString())
             .replace("/etc/tidewater/ca.pem", authority.toString());
     for (int i = 0; i < 3; i++) {
-      site = site.replace("10.0.0." + (i + 1) + ":7401", "127.0.0.1:" + URI.create(cluster.nodes().get(i).http()).getPort());
+      site =
+          site.replace(
+              "10.0.0." + (i + 1) + ":7401",
+              "127.0.0.1:" + URI.create(cluster.nodes().get(i).http()).getPort());
     }
     accessLog = directory.resolve("access.log");
     Files.writeString(
@@ -69,7 +81,8 @@ class NginxTest {
         """
             .formatted(site));
     // Debian keeps it off a user's PATH, and scripts/set-up only unpacks it.
-    String path = System.getenv("PATH") + ":/usr/sbin:" + Path.of("../../build/tools").toAbsolutePath();
+    String path =
+        System.getenv("PATH") + ":/usr/sbin:" + Path.of("../../build/tools").toAbsolutePath();
     String command = "exec nginx -p \"$PWD\" -c nginx.conf -e stderr";
     nginx = Program.start(directory, Map.of("PATH", path), List.of("sh", "-c", command));
     Api.eventually(() -> assertThat(directory.resolve("nginx.pid")).as(nginx::text).exists());
@@ -91,7 +104,8 @@ class NginxTest {
       if (request == 20) {
         cluster.kill(cluster.nodes().getFirst().id());
       }
-      try (Program php = Client.PHP.start(Map.of("TIDEWATER_TOKEN", token), "request", inClear, "php", request)) {
+      try (Program php =
+          Client.PHP.start(Map.of("TIDEWATER_TOKEN", token), "request", inClear, "php", request)) {
         assertThat(php.awaitExit()).as(php::text).isZero();
       }
     }
@@ -107,24 +121,43 @@ class NginxTest {
   @Test
   void theDashboardsOwnRequestsPassAndOtherSitesAreRefused() throws Exception {
     assertThat(browser().get("/").text()).contains("<html");
-    assertThat(browser().call("PUT", "/v1/policies/mail/send", "{'paused':true}").status()).isEqualTo(200);
+    assertThat(browser().call("PUT", "/v1/policies/mail/send", "{'paused':true}").status())
+        .isEqualTo(200);
     Api elsewhere =
-        browser().with("Authorization", "Bearer " + token, "Origin", "https://other.example", "Sec-Fetch-Site", "cross-site");
-    assertThat(elsewhere.call("PUT", "/v1/policies/mail/send", "{'paused':false}").status()).isEqualTo(403);
+        browser()
+            .with(
+                "Authorization",
+                "Bearer " + token,
+                "Origin",
+                "https://other.example",
+                "Sec-Fetch-Site",
+                "cross-site");
+    assertThat(elsewhere.call("PUT", "/v1/policies/mail/send", "{'paused':false}").status())
+        .isEqualTo(403);
   }
 
   @Test
   void aLargeJobAndAnIdWithSlashesArriveUnchanged() throws Exception {
     String payload = Api.noise(1 << 20);
-    browser().post("/v1/jobs", "{'jobs':[{'id':'a//../b','queue':'big','type':'t','payload':%s}]}", payload).ok();
-    assertThat(browser().get("/v1/jobs/a%2F%2F..%2Fb?queue=big").ok().get("payload").asString()).isEqualTo(payload);
+    browser()
+        .post(
+            "/v1/jobs",
+            "{'jobs':[{'id':'a//../b','queue':'big','type':'t','payload':%s}]}",
+            payload)
+        .ok();
+    assertThat(browser().get("/v1/jobs/a%2F%2F..%2Fb?queue=big").ok().get("payload").asString())
+        .isEqualTo(payload);
   }
 
   @Test
   void signedSqsCallsPassAndAQueuesUrlIsTheProxys() throws Exception {
     var trust = Api.trustIn(requireNonNull(cluster.access().authority()));
     try (SqsClient sqs =
-        SqsClients.of(secure, "dev", token, UrlConnectionHttpClient.builder().tlsTrustManagersProvider(() -> trust))) {
+        SqsClients.of(
+            secure,
+            "dev",
+            token,
+            UrlConnectionHttpClient.builder().tlsTrustManagersProvider(() -> trust))) {
       String url = sqs.createQueue(queue -> queue.queueName("proxied")).queueUrl();
       assertThat(url).startsWith(secure + "/");
       sqs.sendMessage(message -> message.queueUrl(url).messageBody("hello"));
@@ -153,6 +186,7 @@ class NginxTest {
     return new Api(
         newHttpClient(),
         List.of(secure),
-        List.of("Authorization", "Bearer " + token, "Origin", secure, "Sec-Fetch-Site", "same-origin"));
+        List.of(
+            "Authorization", "Bearer " + token, "Origin", secure, "Sec-Fetch-Site", "same-origin"));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Sha256;
 import java.nio.ByteBuffer;
 import java.util.function.LongFunction;
@@ -52,6 +53,7 @@ final class OwnedNumbers {
 
   private static long digestOf(long owner, long number) {
     byte[] both = ByteBuffer.allocate(2 * Long.BYTES).putLong(owner).putLong(number).array();
-    return Sha256.firstLongOf(both);
+    long digest = Sha256.firstLongOf(both);
+    return Origin.isLasting(number) ? Origin.lastingSender(digest) : digest;
   }
 }

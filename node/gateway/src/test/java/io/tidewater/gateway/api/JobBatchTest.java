@@ -65,6 +65,32 @@ class JobBatchTest {
     assertThat(save(0, "", "")).isEmpty();
   }
 
+  @Test
+  void aShortLivedSenderTakesAShardsRoomOnlyForAFinalJob() {
+    String json =
+        "{'jobs':[{'id':'a','type':'t'},{'id':'b','type':'t'},{'id':'c','type':'t','parts':1}]}";
+    var reader = new JobReader(JobReader.DEFAULT_QUEUE, null, Map.of());
+    var body = ByteBuffer.wrap(json.replace('\'', '"').getBytes(UTF_8));
+    List<Origin> passedOn = new ArrayList<>();
+    var batch =
+        new JobBatch(
+            new Slices<>(body, "jobs", reader::read, Integer.MAX_VALUE),
+            IntStream.of(1, 2, 3).mapToObj(i -> new Origin(7, 1, i, Origin.Doubt.NOTHING)).toList(),
+            true,
+            (jobs, origins) -> {
+              passedOn.addAll(origins);
+              return new CompletableFuture<>();
+            },
+            _ -> new CompletableFuture<>(),
+            () -> false);
+
+    assertThat(batch.save(Runnable::run)).isNotDone();
+    assertThat(passedOn)
+        .doesNotHaveDuplicates()
+        .map(Origin::isOfCall)
+        .containsExactly(true, true, false);
+  }
+
   private static String job(String id, String type) {
     return "{\"id\":\"" + id + "\",\"type\":\"" + type + "\"}";
   }

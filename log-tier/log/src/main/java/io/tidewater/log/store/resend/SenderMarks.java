@@ -2,6 +2,7 @@ package io.tidewater.log.store.resend;
 
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.Origin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,6 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class SenderMarks {
   /** Well past the time for which a client resends. */
   static final long KEEP_MILLIS = 300_000;
+
+  /**
+   * So many {@linkplain Origin#isLasting lasting} senders are kept past that, those last heard
+   * from.
+   */
+  static final int LASTING_MAX = 256;
 
   /** An array has room to double. */
   private static final long SERIAL_BYTES = 2 * Long.BYTES;
@@ -141,7 +150,10 @@ public final class SenderMarks {
     return serialBytes;
   }
 
-  /** Marks that each drop the older half of a sender's serials, the largest and idlest first. */
+  /**
+   * Marks that each drop the older half of a sender's serials, the largest and idlest first, and
+   * lasting ones last.
+   */
   public List<Changes.Mark> halvings(long nowMillis) {
     record Weighed(long weight, Changes.Mark mark) {}
     List<Weighed> all = new ArrayList<>();
@@ -156,7 +168,9 @@ public final class SenderMarks {
       }
     });
     return all.stream()
-        .sorted(Comparator.comparingLong(Weighed::weight).reversed())
+        .sorted(
+            Comparator.comparing((Weighed each) -> Origin.isLasting(each.mark().sender()))
+                .thenComparing(Comparator.comparingLong(Weighed::weight).reversed()))
         .map(Weighed::mark)
         .toList();
   }
@@ -214,11 +228,20 @@ public final class SenderMarks {
     if (nowMillis >= forgetAtMillis) {
       forgetAtMillis = nowMillis + KEEP_MILLIS / 10;
 
+      Set<Long> kept =
+          senders.keySet().stream()
+              .filter(Origin::isLasting)
+              .sorted(Comparator.comparingLong(this::seenMillisOf).reversed())
+              .limit(LASTING_MAX)
+              .collect(Collectors.toSet());
       List.copyOf(senders.keySet()).stream()
-          .filter(
-              id -> nowMillis - Objects.requireNonNull(senders.get(id)).seenMillis > KEEP_MILLIS)
+          .filter(id -> nowMillis - seenMillisOf(id) > KEEP_MILLIS && !kept.contains(id))
           .forEach(id -> serialBytes -= Objects.requireNonNull(senders.remove(id)).serialBytes());
     }
+  }
+
+  private long seenMillisOf(long senderId) {
+    return Objects.requireNonNull(senders.get(senderId)).seenMillis;
   }
 
   public List<Changes.Mark> all() {
