@@ -78,6 +78,8 @@ A backlog of 300,000 tiny jobs in 100,000 types, with three cold nodes and two w
 Each round named all types at once, and a dispatcher then sent as many pulls as its buffer had room for, in one message. Either stalled the other side until the round or the term ended, and the next began again.
 `Prefetcher.unblock` also copied every waiting lane three times each 50 ms, which was a third of the dispatcher's samples.
 
+At dd247e92 all of it drained in 56 s, in one run.
+
 Now the relay names 256 old backlogs for each message that it hears, a dispatcher sends 512 pulls at a time and keeps 8,192 open, and its passes get rarer as the line grows. These were not timed singly, and leaders still changed by themselves in that run.
 A fixed rate, such as the prototype's 150 a second, would take eleven minutes for these types.
 
@@ -104,8 +106,11 @@ The model's shard now streams too, and charges as much for a streamed job's read
 | The longest healthy wait, s | The kill | The return |
 |---|---|---|
 | 52e0b205 | 1.47, 1.76 | 5.7, 4.8 |
-| 8e4e898a | 1.65, 1.73 | 0.28, 0.17 |
+| 8e4e898a | 1.65, 1.73 | Not measured |
 | The aim | 1.5 | 0.5 |
+
+Those runs showed 0.28 and 0.17 s for the return, which we first took for the aim met. But they ended 27 s after the node started, and a warming node takes its lead after about 29 s and its seat after 33.
+The runs of three nodes that do cover the hand-back had 1.3 and 3.3 s. The script now runs for 100 s.
 
 `failover.json` passed its one run at 8e4e898a.
 
