@@ -24,7 +24,8 @@ final class Reports {
     this.leader = leader;
     this.inFlight = inFlight;
     this.meter = meter;
-    holds = sequence -> inFlight.heldBy(session, sequence) != null;
+    // A report can still wait at the shard when a write-off makes the shard the lease's judge.
+    holds = sequence -> !session.isWrittenOff() && inFlight.heldBy(session, sequence) != null;
   }
 
   void settle(List<Report> reports) {

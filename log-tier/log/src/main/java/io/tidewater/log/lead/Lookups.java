@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.life.JobState;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
@@ -391,6 +392,10 @@ final class Lookups {
   private boolean mayBeRunning(JobRef job) {
     if (job.isDue(clock.wallMillis())) {
       return relay.get().mayBeDispatched(job.sequence());
+    }
+    if (job.state() instanceof JobState.Waiting waiting && waiting.isHeldAt(clock.wallMillis())) {
+      // A dispatcher that was written off still counts as holding the job whose run has ended.
+      return false;
     }
     // Until the change is applied, a pull that is reading the job may still send it.
     return proposals.isChanging(job.sequence())

@@ -97,6 +97,11 @@ public sealed interface JobState {
               ? dueAtMillis > nowMillis
               : !hold.isSnooze() && hold.untilMillis() > nowMillis);
     }
+
+    /** Whether it waits out a backoff or a snooze, which only the end of a run begins. */
+    public boolean isHeldAt(long nowMillis) {
+      return backsOffAt(nowMillis) || (hold != null && hold.untilMillis() > nowMillis);
+    }
   }
 
   /**

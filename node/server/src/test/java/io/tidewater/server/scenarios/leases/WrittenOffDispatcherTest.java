@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.server.scenarios.Rules;
 import io.tidewater.server.scenarios.SmallCluster;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +82,48 @@ class WrittenOffDispatcherTest {
     assertThat(cluster.world.nowMillis() - askedMillis).isLessThan(100);
   }
 
+  /** The dispatcher's report of the start is at the shard, where it waits for a horizon. */
+  @Test
+  void aStartThatTheShardHasCalledStaleIsNotRecordedAfterAll() {
+    new Rules(cluster).setPolicy("a", Policy.EMPTY.withConcurrency(1));
+    String id = idWhoseShardIsLed(/* byDispatcher= */ false);
+    cluster.enqueue(id);
+    var withholdsHorizon = new AtomicBoolean(true);
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) ->
+            !(withholdsHorizon.get() && message instanceof LimitMessage.HorizonGranted));
+    LeaseToken lease = cluster.lease(30_000).getFirst();
+    var start = new Outcome(lease, Action.EXTEND, "", 30_000, /* precedesStart= */ true);
+    cluster.host(dispatcher).connect(_ -> {}).send(new WorkerRequest.Report(1, List.of(start)));
+    cluster.world.runFor(20);
+    cluster.host(dispatcher).crash();
+    assertThat(cluster.tellShard(start)).isEqualTo(Outcome.Status.STALE);
+
+    withholdsHorizon.set(false);
+    cluster.world.runFor(2_000);
+
+    assertThat(cluster.tellShard(start)).isEqualTo(Outcome.Status.STALE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAIL", "RELEASE"})
+  void aJobThatTheShardHasPutOffShowsAsDelayedAtOnce(Action action) {
+    String id = idWhoseShardIsLed(/* byDispatcher= */ false);
+    cluster.enqueue(id);
+    LeaseToken lease = cluster.lease(60_000).getFirst();
+    confirm(lease, Action.EXTEND);
+    cluster.host(dispatcher).crash();
+
+    assertThat(cluster.tellShard(new Outcome(lease, action, "", HOUR_MILLIS)))
+        .isEqualTo(Outcome.Status.OK);
+
+    assertThat(cluster.lookUp(id))
+        .extracting(JobView::state)
+        .containsExactly(JobView.State.DELAYED);
+  }
+
   private void bufferAndMissWriteOff() {
     bufferBehindOneWayCut(false);
     cluster.world.runFor(900);
@@ -89,14 +136,17 @@ class WrittenOffDispatcherTest {
   }
 
   private void buffer(boolean leads) {
-    cluster.enqueue(
-        IntStream.range(0, 100)
-            .mapToObj(i -> "job" + i)
-            .filter(id -> (leaderOf(id) == dispatcher) == leads)
-            .findFirst()
-            .orElseThrow());
+    cluster.enqueue(idWhoseShardIsLed(leads));
     cluster.tellDispatcher(Outcome.of(cluster.lease(60_000).getFirst(), Action.RELEASE));
     cluster.world.runFor(200);
+  }
+
+  private String idWhoseShardIsLed(boolean byDispatcher) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "job" + i)
+        .filter(id -> (leaderOf(id) == dispatcher) == byDispatcher)
+        .findFirst()
+        .orElseThrow();
   }
 
   private int leaderOf(String id) {
