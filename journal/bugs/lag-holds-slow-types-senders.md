@@ -11,7 +11,7 @@ The median keeps a few long jobs from switching the protection off. With hung jo
 
 **Considered, not built.** Credit by type: the leaders do not know which types are slow, and a request mixes them. Letting go once holding back has not cured the lag. A real overload also keeps its lag for long while the backlog drains, and letting go there brings back the collapse that the credit was made for.
 
-**Also open.** A request that another node passes on needs no credit at the leader, and a node that only keeps the log holds no sender for its own lag. In `HeldSendersTest`, `alsoOneThatAnotherNodePassesOn` and `alsoIfItOnlyKeepsTheLog` are expected to fail.
+**Since fixed.** A request that another node passed on needed no credit at the leader, and a node that only kept the log held no sender for its own lag. [One governor](../one-governor.md) closed both (`HeldSendersTest`).
 
 **Test.** `PastCapacityTest.aLagSlowsNoEnqueueWhereOnlySomeTypesAreSlow` and `twiceTheCapacityIsStillServedWhereHungJobsHoldMostSlots`.
 
