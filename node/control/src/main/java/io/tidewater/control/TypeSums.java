@@ -1,12 +1,13 @@
 package io.tidewater.control;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -109,13 +110,13 @@ final class TypeSums {
 
   private static <T> List<T> sumByName(
       Stream<T> rows, Function<T, TypeName> name, BinaryOperator<T> add) {
-    // Most parts are in order already, which makes this a merge.
-    List<T> sums = new ArrayList<>();
-    for (T row : rows.sorted(Comparator.comparing(name)).toList()) {
-      boolean again = !sums.isEmpty() && name.apply(sums.getLast()).compareTo(name.apply(row)) == 0;
-      sums.add(again ? add.apply(sums.removeLast(), row) : row);
-    }
-    return Collections.unmodifiableList(sums);
+    // A name comes once from every part, so only the sums are sorted.
+    Map<TypeName, T> sums = new LinkedHashMap<>();
+    rows.forEachOrdered(row -> sums.merge(name.apply(row), row, add));
+    return sums.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Those with the most jobs, as many as fit. It keeps the order of their names. */
