@@ -112,11 +112,15 @@ final class Applier {
     return acted;
   }
 
-  /** One that has lost its leader may be the next, and applies all that it has. */
+  /**
+   * One that has lost its leader may be the next, and applies all that it has. So does one that must
+   * fetch the state, as each entry would start that anew.
+   */
   private boolean appliesLate() {
     return machine().appliesLate()
         && !replica.isLeader()
         && replica.leader() != 0
+        && catchUpSource == 0
         && background().beatNanos() > 0;
   }
 
