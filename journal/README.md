@@ -126,6 +126,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How does a small node get warm before it leads? | [warm-return](warm-return.md) |
 | Why do the first seconds of a drain hurt? | [drain-onset](drain-onset.md) |
 | Why did enqueues wait behind a drain? | [urgent-first](urgent-first.md) |
+| What can be taken off the log's loop? | [lighter-loop](lighter-loop.md) |
 | Why were enqueues slow in a brownout? | [brownout-tail](brownout-tail.md) |
 | Why does a job cost the log's thread so much, and do JVM flags help? | [cache-misses](cache-misses.md) |
 | What do huge pages gain? | [huge-pages](huge-pages.md) |
@@ -142,6 +143,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How are senders held back without a refusal? | [back-pressure](back-pressure.md) |
 | How does a flood delay only itself? | [enqueue-turns](enqueue-turns.md) |
 | How does a cluster past its capacity go on finishing jobs? | [past-capacity](past-capacity.md) |
+| Who decides what a busy node holds back? | [one-governor](one-governor.md) |
 | How does a client tell a busy node from a dead one? | [busy-or-dead](busy-or-dead.md) |
 | How does a node tell a slow peer from a lost one? | [slow-nodes](slow-nodes.md) |
 | How can there be any number of queues and types? | [many-names](many-names.md) |

@@ -1,7 +1,5 @@
 package io.tidewater.control;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.NodeStats.LogType;
 import io.tidewater.protocol.TypeList;
@@ -9,7 +7,9 @@ import io.tidewater.protocol.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;

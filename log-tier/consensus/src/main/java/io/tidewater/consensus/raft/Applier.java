@@ -113,8 +113,8 @@ final class Applier {
   }
 
   /**
-   * One that has lost its leader may be the next, and applies all that it has. So does one that must
-   * fetch the state, as each entry would start that anew.
+   * One that has lost its leader may be the next, and applies all that it has. So does one that
+   * must fetch the state, as each entry would start that anew.
    */
   private boolean appliesLate() {
     return machine().appliesLate()
