@@ -23,6 +23,7 @@ final class ForeseenEntries {
   }
 
   /** Gives the entry that is to be applied now, and forgets it and all before it. */
+  @SuppressWarnings("ReferenceEquality") // The log gives the same array for the same entry.
   LogEntry take(long index, byte[] data) {
     LogEntry foreseen = forgetThrough(index);
     // An entry that damage took from the log may have come again in another form.
