@@ -2,7 +2,7 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.log.store.entry.EntryBuilder;
+import io.tidewater.log.store.entry.LogEntry;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.ShardRequest;
@@ -12,9 +12,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
-/**
- * The only survivor has some {@linkplain EntryBuilder#abridge abridged} entries, and not the rest.
- */
+/** The only survivor has some {@linkplain LogEntry#abridge abridged} entries, and not the rest. */
 class AbridgedSurvivorTest {
   private static final int EDITS = 60;
 
