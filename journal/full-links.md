@@ -30,4 +30,5 @@ One run each, with three nodes and the load on four cores.
 | Connections closed | over 2,000 | 101 |
 | Out of socket memory, or unready, on 512 MB nodes | 3 runs of 3 | No |
 
-The dispatcher's change alone gave the first two rows, and still ran out of memory in two runs of two. The 5 s for a link that is known to move came after that measurement.
+The dispatcher's change alone gave the first two rows, and still ran out of memory in two runs of two.
+With the 5 s for a link that is known to move, the client's change, and other work on dispatch that had landed meanwhile, one more run completed 413 jobs of the 425 carried, and closed 16 connections.
