@@ -90,6 +90,27 @@ class MemoryBoundTest {
   }
 
   @Test
+  void queuesThatHaveNoWorkerKeepNoWorkerOut() {
+    assertThat(workersAdmittedBesideQueuesOf(1))
+        .isEqualTo(workersAdmittedBesideQueuesOf(0))
+        .isBetween(1L, 99L);
+  }
+
+  private static long workersAdmittedBesideQueuesOf(int waitingJobs) {
+    var rig = new Rig(1, 64_000, 1, 1);
+    for (int id = 2; id < 10; id++) {
+      var shard = new FakeShard(rig, id, rig.node(1), "unserved" + id);
+      rig.shards.add(shard);
+      IntStream.range(0, waitingJobs).forEach(_ -> shard.enqueue("type", 100, 0));
+    }
+    rig.runMillis(1_000);
+    List<Probe> workers = probes(rig, 100);
+    workers.forEach(worker -> worker.subscribe(1));
+    rig.runMillis(10);
+    return workers.stream().filter(worker -> worker.replies.isEmpty()).count();
+  }
+
+  @Test
   void longLeasesCanFillMostOfTheMemoryPastAJobThatNoLongerFits() {
     var rig = new Rig(1, SMALLEST, 1, 3);
     var worker = new FakeWorker(rig, List.of(), 100_000, false, (_, _) -> {});
