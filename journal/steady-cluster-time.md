@@ -70,6 +70,7 @@ To mend that, every new leader would have to date its log's tail anew. One copy 
 
 **A fourth,** from simulator seed 55 at d745fdc7. A leader was paused in a new cluster's first second. Its peers had last answered while they only guessed the time, so it counted none as able to vouch, and dated a delay 4 s early as it woke.
 With no such peer it now waits for most of those that have answered at all (`YoungClusterPauseTest`).
+Seed 510043, on 706970aa with the seats of 48470cf7, was the same bug before that fix: the leader's four peers had last answered it at 100 ms, all by a guess, and it dated a delay as it woke.
 
 ## What it leaves
 

@@ -174,6 +174,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [With tokens, a dispatcher did not hear that a worker has other sources](guard-drops-other-sources.md)
 - [Fixed: a caller that closes its sending side got a large reply cut short](half-close-cuts-reply.md)
 - [After an accepted loss, a handover let finished jobs run again](handover-abandons-lost-finishes.md)
+- [A handover for a slow disk leaves a cancel in doubt](handover-leaves-cancel-in-doubt.md)
 - [A job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](hang-up-fails-jobs.md)
 - [While the format was held, a healthy node took itself for replaced](held-node-takes-itself-for-replaced.md)
@@ -183,6 +184,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A long lease that had ended still held up limited jobs](horizon-outlasts-its-lease.md)
 - [Jobs that never end filled a backoff's limit, and their type stopped for 30 s](hung-jobs-fill-backoff-limit.md)
 - [Behind a proxy, one renewal at a hung node cost a running job its lease](hung-node-behind-proxy-loses-leases.md)
+- [Queues with no worker kept a worker out of a full dispatcher](idle-queues-keep-workers-out.md)
 - [While a shard was down, idle HTTP workers left good nodes for silent ones](idle-workers-walk-into-hung-nodes.md)
 - [A program that keeps taking room can use up the ballast while the index is written](index-room-is-taken.md)
 - [On a full disk, large writes to the index stalled a node that had ballast left](index-works-in-borrowed-room.md)
@@ -379,6 +381,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A job that was removed while it had no concurrency kept no slot](purge-then-concurrency-frees-slots.md)
 - [A purged FIFO message still blocked its group](purged-fifo-group-stays-blocked.md)
 - [A purged job's record had the times of its first payload](purged-record-has-first-payloads-times.md)
+- [A job that waited out its backoff was shown as dispatched](put-off-job-shows-as-dispatched.md)
 - [On a slow link, a full batch never got through](python-batch-too-large-for-link.md)
 - [A Python callback that enqueued stopped the client](python-callback-stops-client.md)
 - [A Python handler's forked children survived SIGTERM, and the worker hung](python-children-ignore-sigterm.md)
@@ -667,6 +670,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Workers stayed with a cut-off node](workers-stay-at-cut-off-node.md)
 - [An interrupted Java handler completed its job behind a plain `Executor`](wrapped-executor-completes-interrupted-job.md)
 - [A written-off dispatcher started jobs whose leases were recorded](written-off-dispatcher-doubles-recorded-lease.md)
+- [A lease was recorded after its shard had called it stale](written-off-report-outlives-stale.md)
 - [Some wrong command lines exited 1](wrong-command-line-exits-1.md)
 - [A full node with young shards stopped on a damaged log, though it had peers](young-shard-seems-alone.md)
 - [Losing a zone stopped a shard that was moving within it](zone-lost-in-a-move.md)
