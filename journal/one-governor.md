@@ -39,3 +39,8 @@ The old subtraction had been right about resends by accident: they were answered
 ## What is left
 
 Only `WatchedNode` and the capacity tests have their clients take turns (`TurnTaker`). Other tests of whole nodes hand enqueues straight to the log.
+
+## Far past capacity
+
+Three nodes and the load shared four cores of a busy machine, with `steady.json` at scale 0.7 and the data in memory. From the 20th to the 60th second, 18d105af finished 12,935 jobs a second and d6fce8e6 12,272.
+That is one run each, twenty minutes apart, and neither was checked off. So the [earlier shortfall](cost-of-right-answers.md) of 12% is neither shown to be gone nor traced, and lapses of start leases were not counted.
