@@ -121,7 +121,9 @@ class Batcher:
                 raise NotDone("closed", "the client is closed")
             self._open_bytes += len(text)
             self._last_serial += 1
-            item = _Item(text, self._last_serial, time.monotonic() + self._timeout, done, written, patience, weight, ties)
+            item = _Item(
+                text, self._last_serial, time.monotonic() + self._timeout, done, written, patience, weight, ties
+            )
             self.backlog += weight
             self._open[item.serial] = item
             self._waiting.append(item)
@@ -210,7 +212,10 @@ class Batcher:
             batch = self._next_try(again) if self._fence else again
 
     def _next_try(self, again: list[_Item]) -> list[_Item]:
-        """The oldest jobs go first, as shards forget what is below a batch. If a node has answered, they leave half to new ones."""
+        """The oldest jobs go first, as shards forget what is below a batch.
+
+        If a node has answered, they leave half to new ones.
+        """
         jobs = sorted((item for item in again + self._held if not item.has_ended), key=lambda item: item.serial)
         share = 2 if self._was_answered else 1
         sizes = accumulate(len(item.text) + 1 for item in jobs[: BATCH_ITEMS_MAX // share])
