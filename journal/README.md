@@ -200,6 +200,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How does a bulk operation keep no state on a node? | [bulk-operations-over-http](bulk-operations-over-http.md) |
 | How are the resends of HTTP clients recognised? | [http-resends](http-resends.md) |
 | What ID does an Active Job retry get, and should a PHP request number its jobs? | [ruby-and-php-clients](ruby-and-php-clients.md) |
+| How do five clients get batches without five copies of the rules, and when does a bulk call start? | [batches-and-bulk-in-the-clients](batches-and-bulk-in-the-clients.md) |
+| How does a committed row make exactly one job? | [outbox](outbox.md) |
 | How does the Go client differ from its siblings, and how fast is it? | [go-client](go-client.md) |
 | Where do SQS and Tidewater disagree? | [sqs-mapping](sqs-mapping.md) |
 | How does an SQS message return for ever? | [sqs-hand-back](sqs-hand-back.md) |

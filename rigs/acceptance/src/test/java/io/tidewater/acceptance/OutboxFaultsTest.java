@@ -29,14 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 class OutboxFaultsTest {
   private static final int WRITERS = 4;
 
-  /** Of a transaction's twenty jobs, two share its writer's order key. */
-  private static final String WRITE =
-      """
-      WITH named AS (INSERT INTO truth SELECT '%d ' || (%d * 20 + i) FROM generate_series(0, 19) i RETURNING name)
-      SELECT tidewater_enqueue(jsonb_build_object('type', 't', 'payload', name,
-        'order_key', CASE WHEN name LIKE '%%0' THEN split_part(name, ' ', 1) END)) FROM named
-      """;
-
   private final Map<Object, String> namesByKey = new ConcurrentHashMap<>();
   private final Map<String, List<Integer>> startsByOrderKey = new ConcurrentHashMap<>();
   private final AtomicBoolean isWriting = new AtomicBoolean(true);
@@ -141,6 +133,16 @@ class OutboxFaultsTest {
         .start();
   }
 
+  /** Of a transaction's twenty jobs, two share its writer's order key. */
+  private static String writeOf(int writer, int transaction) {
+    return
+      """
+      WITH named AS (INSERT INTO truth SELECT '%d ' || (%d * 20 + i) FROM generate_series(0, 19) i RETURNING name)
+      SELECT tidewater_enqueue(jsonb_build_object('type', 't', 'payload', name,
+        'order_key', CASE WHEN name LIKE '%%0' THEN split_part(name, ' ', 1) END)) FROM named
+      """.formatted(writer, transaction);
+  }
+
   /** Some transactions commit long after later ones of other writers. */
   private boolean write(Postgres postgres, int writer) throws InterruptedException {
     Random random = new Random(writer);
@@ -149,7 +151,7 @@ class OutboxFaultsTest {
       try (Connection connection = postgres.connect()) {
         connection.setAutoCommit(false);
         while (isWriting.get()) {
-          connection.createStatement().execute(WRITE.formatted(writer, transactions++));
+          connection.createStatement().execute(writeOf(writer, transactions++));
           Thread.sleep(random.nextInt(20) == 0 ? 300 : 20);
           if (random.nextInt(10) == 0) {
             connection.rollback();
