@@ -135,12 +135,12 @@ class OutboxFaultsTest {
 
   /** Of a transaction's twenty jobs, two share its writer's order key. */
   private static String writeOf(int writer, int transaction) {
-    return
-      """
-      WITH named AS (INSERT INTO truth SELECT '%d ' || (%d * 20 + i) FROM generate_series(0, 19) i RETURNING name)
-      SELECT tidewater_enqueue(jsonb_build_object('type', 't', 'payload', name,
-        'order_key', CASE WHEN name LIKE '%%0' THEN split_part(name, ' ', 1) END)) FROM named
-      """.formatted(writer, transaction);
+    return """
+    WITH named AS (INSERT INTO truth SELECT '%d ' || (%d * 20 + i) FROM generate_series(0, 19) i RETURNING name)
+    SELECT tidewater_enqueue(jsonb_build_object('type', 't', 'payload', name,
+      'order_key', CASE WHEN name LIKE '%%0' THEN split_part(name, ' ', 1) END)) FROM named
+    """
+        .formatted(writer, transaction);
   }
 
   /** Some transactions commit long after later ones of other writers. */
