@@ -43,6 +43,7 @@ Waves cost a single key its speed: 270 to 380 rows/s, while the rows behind it w
 A claim's three statements and its sending do not overlap, which is the next thing to try.
 
 `OutboxFaultsTest` kills each node and then the relay that waits for it, crashes PostgreSQL three times, and freezes a relay. In its first whole run, 76,240 committed rows made one job each.
+With each relay sending a claim under a sender of its own, it fails, as does `OutboxTest`'s case of a claim that is sent again.
 Its first run found that the relay's notes went to a logger that the command hides, so an operator could not tell which relay was at work.
 
 In one run with TLS and roles that had only the manual's rights, a relay was killed between saving 30 jobs and deleting their rows. The jobs finished, and the next relay started over seven minutes later, past the time for which other marks are kept. It made no job.
