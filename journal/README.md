@@ -194,6 +194,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Question | Entry |
 |---|---|
 | One client for a gateway, or one for each event loop? | [gateway-clients](gateway-clients.md) |
+| Can a lightly loaded node cost half as much? | [light-load](light-load.md) |
 | How does one job a request reach 45,000 a second? | [single-jobs](single-jobs.md) |
 | Why BoringSSL, and what does a handshake cost? | [native-tls](native-tls.md) |
 | Why were the Node.js and Python workers slow? | [slow-pollers](slow-pollers.md) |
