@@ -18,7 +18,7 @@ class ForgottenEndingTest {
 
   @Test
   void aResentExpiryThatTheShardHasForgottenEndsNoSnooze() {
-    rig.enqueue("job", TYPE, 0);
+    enqueueUntilAnnounced();
     pull();
     Report expiry = reportOf(1, Action.EXPIRE, 0);
     send(List.of(expiry));
@@ -44,7 +44,7 @@ class ForgottenEndingTest {
 
   @Test
   void aLeaseOfTheNewRoundStillEndsAsItsWorkerSays() {
-    rig.enqueue("job", TYPE, 0);
+    enqueueUntilAnnounced();
     pull();
     send(List.of(reportOf(1, Action.RELEASE, 0)));
     pull();
@@ -60,6 +60,12 @@ class ForgottenEndingTest {
     pull();
 
     assertThat(rig.first.program().jobIds).hasSize(3);
+  }
+
+  /** The producer's answer may come before the dispatcher has a round to pull in. */
+  private void enqueueUntilAnnounced() {
+    rig.enqueue("job", TYPE, 0);
+    rig.world.await("the job is announced", () -> rig.first.program().waiting.contains(TYPE), 300);
   }
 
   private void pull() {
