@@ -16,11 +16,13 @@ import org.junit.jupiter.api.Test;
 /** The cause of a type that no dispatcher in the statistics knows. */
 class TypeSummaryTest {
   private static final long NOW = 1_000_000;
+  private static final ClusterMap.Shard SHARD =
+      new ClusterMap.Shard(1, 0, Long.MAX_VALUE, List.of(1, 2), 1);
   private static final Topology TWO_NODES =
       new Topology(
           Records.with(
               ClusterMap.class,
-              ClusterMap.NONE,
+              Records.with(ClusterMap.class, ClusterMap.NONE, "shards", List.of(SHARD)),
               "members",
               List.of(
                   new ClusterMap.Member(1, "a:1", "", "", true, true),
