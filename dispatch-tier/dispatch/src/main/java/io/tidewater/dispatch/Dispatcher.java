@@ -170,6 +170,11 @@ public final class Dispatcher implements Component {
     takers.setCutOff(cutOff);
   }
 
+  /** Nor can it while its node misses some shard. That changes no answer to a probe. */
+  public void setIsolated(boolean isolated) {
+    takers.setIsolated(isolated);
+  }
+
   /** Ends the connection's subscriptions and polls. Its leases run on. */
   public void closed(Link worker) {
     takers.closed(worker, now());

@@ -58,6 +58,7 @@ public final class Takers {
   private int rivals;
   private int rivalsBefore;
   private boolean cutOff;
+  private boolean isolated;
 
   public Takers(
       int self,
@@ -178,6 +179,10 @@ public final class Takers {
     byLink.keySet().forEach(this::askToRecheck);
   }
 
+  public void setIsolated(boolean isolated) {
+    this.isolated = isolated;
+  }
+
   /** The answer to the worker's probe says whether it needs another dispatcher. */
   private void askToRecheck(Link worker) {
     worker.send(new WorkerReply.Recheck(0, self));
@@ -187,7 +192,9 @@ public final class Takers {
     long id = taker.id();
     dismiss(
         taker,
-        cutOff ? new Refusal.Redirect(id, 0, 0) : new WorkerReply.Deliveries(id, List.of()),
+        cutOff || isolated
+            ? new Refusal.Redirect(id, 0, 0)
+            : new WorkerReply.Deliveries(id, List.of()),
         now);
   }
 

@@ -127,6 +127,10 @@ public final class DispatchSide implements Side {
     dispatcher.setCutOff(cutOff);
   }
 
+  synchronized void setIsolated(boolean isolated) {
+    dispatcher.setIsolated(isolated);
+  }
+
   long lagNanosBorne() {
     return lagTolerance.nanos();
   }

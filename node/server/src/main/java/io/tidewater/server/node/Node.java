@@ -133,7 +133,7 @@ public final class Node implements Side {
     reach = new Reach(platform, control::topology, control::hasLeaderInReach, this::setCutOff);
     isolation =
         new Isolation(
-            platform, control::topology, control::hearsControl, this::tellDispatcherOfReach);
+            platform, control::topology, control::hearsControl, this::tellDispatcherOfIsolation);
     router = new Router(platform, control::topology, witness);
     dated = new DatedMessages(self, clock, control::topology, consensus::leaderOf);
     background = platform.background();
@@ -354,11 +354,11 @@ public final class Node implements Side {
 
   private void setCutOff(boolean cutOff) {
     control.setCutOff(cutOff);
-    tellDispatcherOfReach();
+    dispatcher.setCutOff(cutOff);
   }
 
-  private void tellDispatcherOfReach() {
-    dispatcher.setCutOff(reach.isCutOff() || isolation.isIsolated());
+  private void tellDispatcherOfIsolation() {
+    dispatcher.setIsolated(isolation.isIsolated());
   }
 
   /** One that the map shows as down may be back already. */
