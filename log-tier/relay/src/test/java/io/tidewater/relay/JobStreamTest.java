@@ -16,7 +16,7 @@ class JobStreamTest {
   private static final String FIRST = OrderedId.whole("key", "first");
   private static final String SECOND = OrderedId.whole("key", "second");
 
-  private final RelayRig rig = new RelayRig(/* memoryFactor= */ 100);
+  private RelayRig rig = new RelayRig();
 
   @Test
   void aJobThatGetsItsTurnNeedsNoPull() {
@@ -59,6 +59,7 @@ class JobStreamTest {
 
   @Test
   void oldBacklogsAreNamedOnlyAsFastAsTheDispatcherAnswers() {
+    rig = new RelayRig(/* memoryFactor= */ 100);
     int types = 2 * RelayMessage.BACKLOGS_AT_ONCE + 1;
     idsOfOneShard(types).forEach(id -> rig.enqueue(id, new TypeName(RelayRig.QUEUE, id), 0));
     rig.world.runFor(3_000);
