@@ -38,6 +38,10 @@ One batch of ten million parts of 20 bytes ran at 133,000 a second, and left 149
 The simulator found that a look-up by handle answered "gone" while a redrive was moving the final job. It catches five of the six bugs that were planted for this work, each within eight seeds.
 The sixth is a shard that confirms ends after a split has taken their batch. Fifty seeds missed it, and `BatchTest` has it.
 
+On real nodes, a merge of a backup that was taken under load left batches waiting for their timeout: the root of a tree stood at 365 of 400 parts, with 37 other jobs unfinished. A merge dropped all debts, so as to change nothing in its cluster.
+It now sends the completions, last. That can advance a batch that the cluster already has, but only by a part that did complete.
+To fold them into the final jobs' bitmaps would have kept the rule whole, but needs Roaring in the client. To merge them as letters needs their payloads, and runs them again.
+
 ## What is left
 
 The model judges batches and chains from the simulator's histories, and its own scripts have none. Neither knows `max_delay_ms`.

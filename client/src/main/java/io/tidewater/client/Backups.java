@@ -124,7 +124,7 @@ public final class Backups {
     return write(out, temporaryFolder(), progress);
   }
 
-  private static Path temporaryFolder() {
+  static Path temporaryFolder() {
     return Path.of(System.getProperty("java.io.tmpdir"));
   }
 

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a backup's jobs to a cluster that serves, as dead letters. It changes nothing that the
- * cluster has, and brings no setting. Blocking.
+ * cluster has, except that batches hear of {@link LateCompletions}, and brings no setting.
+ * Blocking.
  */
 final class Merge implements Backups.Load {
   private static final Codec<Schedule> SCHEDULES = Codec.of(Schedule.class);
@@ -52,12 +53,21 @@ final class Merge implements Backups.Load {
   @Override
   public long run(LongConsumer progress) throws IOException {
     Backups.PartVisitor sender = Backups.sender(engine, null);
-    return backup.forEachPart(
-        part -> {
-          part.forEach(this::checkOutlivesMerge);
-          sender.visit(part.stream().filter(this::isWanted).toList());
-        },
-        progress);
+    try (var completions = new LateCompletions(Backups.temporaryFolder())) {
+      long jobs =
+          backup.forEachPart(
+              part -> {
+                part.forEach(this::checkOutlivesMerge);
+                completions.keepThoseOf(part);
+                sender.visit(
+                    part.stream()
+                        .filter(view -> !LateCompletions.isOne(view) && isWanted(view))
+                        .toList());
+              },
+              progress);
+      completions.drain(sender);
+      return jobs;
+    }
   }
 
   /** What a finished job has left comes only if this cluster would keep it for as long. */

@@ -238,7 +238,7 @@ final class ImportCall {
             .filter(record -> store.isDamaged(record) && ImportRules.mends(job, state, record))
             .findFirst()
             .orElse(null);
-    if (mended == null && rules.leavesOut(job, state, sameId, twins)) {
+    if (mended == null && rules.leavesOut(view, state, sameId, twins)) {
       return true;
     }
     if (!hasRoom) {

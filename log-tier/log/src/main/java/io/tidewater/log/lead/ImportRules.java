@@ -17,6 +17,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.batch.BatchFacts;
+import io.tidewater.protocol.batch.PartEnd;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -59,10 +60,12 @@ record ImportRules(
         : state;
   }
 
-  boolean leavesOut(Job job, JobState state, List<JobRef> sameId, Twins twins) {
+  boolean leavesOut(JobView view, JobState state, List<JobRef> sameId, Twins twins) {
+    Job job = view.job();
     if (state instanceof JobState.Owing) {
-      // To tell a batch of an end twice does no harm, but a merge changes nothing that is here.
-      return source == Source.MERGE;
+      // To tell a batch of an end twice does no harm, but only a completion is sure to hold still.
+      return source == Source.MERGE
+          && Objects.requireNonNull(view.facts()).owed() != PartEnd.COMPLETED;
     }
     if (state instanceof Freed && source == Source.MERGE) {
       // It would end the hold of a letter that is here.
@@ -96,7 +99,8 @@ record ImportRules(
    * dead letter. In a shard that serves, the job that is here goes on.
    */
   void add(Job job, JobState state, @Nullable BatchFacts sent, List<JobRef> sameId) {
-    BatchFacts facts = sent != null && source == Source.MERGE ? sent.owing(null) : sent;
+    boolean dropsDebt = source == Source.MERGE && !(state instanceof JobState.Owing);
+    BatchFacts facts = sent != null && dropsDebt ? sent.owing(null) : sent;
     FinalJobs finalJobs = transitions.finalJobs();
     JobRef here = sameId.stream().filter(JobRef::isUnfinished).findAny().orElse(null);
     if (here == null || !(state instanceof Unfinished arrived)) {
