@@ -11,3 +11,5 @@
 **Cost.** Under both limits, each second's worth of starts takes one commit longer.
 
 **Test.** Two cases of `LimitFailoverTest.startsThatWaitForTheRecordsOfTheirLeasesDoNotBunchPastTheRate` failed before.
+
+**A second cause.** A change of timing elsewhere made the same test see 41 starts. A worker asks for several leases to be recorded in one request, and the reply waits for the slowest shard. A lease that a healthy shard had recorded counted as started from then, though its worker heard over 50 ms later. The start now stays in hand until the reply leaves. Of 18 runs with other seeds and stalls, 3 failed before and none after. A rate of under one a second still counts its start from the record.

@@ -428,6 +428,10 @@ public final class Leases {
         && (report.isAwaited() || mayShardStart(lease))) {
       lease.setMayHaveStarted(true);
     }
+    if (!ends && verdict.status() == Status.OK && lease.hasFastStart()) {
+      // The job starts when its worker hears, and that reply may still wait for another shard.
+      report.afterAnswer(() -> lease.useStartClaim(now));
+    }
     close(report, verdict.status() == Status.OK ? Status.OK : refused);
     if (ends) {
       if (verdict.status() == Status.OK) {
@@ -437,7 +441,9 @@ public final class Leases {
       lease.taker().confirmed();
     } else if (verdict.status() == Status.OK) {
       lease.markRecorded();
-      lease.useStartClaim(now);
+      if (lease.hasSlowStart()) {
+        lease.useStartClaim(now);
+      }
       if (lease.running() && lease.taker().pool().key().polled()) {
         recordedLike(lease).add(lease);
       }

@@ -1,6 +1,7 @@
 package io.tidewater.dispatch.state;
 
 import io.tidewater.protocol.Outcome;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ public final class Answer {
   private final BiConsumer<List<Outcome.Status>, Map<Long, Long>> reply;
   private final Outcome.Status[] results;
   private Map<Long, Long> revisions = Map.of();
+  private List<Runnable> afterReply = List.of();
   private int missing;
 
   /** The reply gets the statuses, and by lease ID the revisions that extensions did not expect. */
@@ -32,6 +34,13 @@ public final class Answer {
     results[index] = status;
     if (--missing == 0) {
       reply.accept(Arrays.asList(results), revisions);
+      afterReply.forEach(Runnable::run);
     }
+  }
+
+  /** For an answer that has yet to leave. */
+  void afterReply(Runnable action) {
+    afterReply = afterReply.isEmpty() ? new ArrayList<>() : afterReply;
+    afterReply.add(action);
   }
 }

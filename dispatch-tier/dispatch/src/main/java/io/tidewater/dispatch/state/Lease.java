@@ -250,6 +250,11 @@ public final class Lease extends HeldJob {
     return running && !renewed && now >= startsBy;
   }
 
+  /** Whether its start counts against rates that are all of one a second or more. */
+  public boolean hasFastStart() {
+    return startClaim != null && !startClaim.isSlow();
+  }
+
   public boolean hasSlowStart() {
     return startClaim != null && startClaim.isSlow();
   }

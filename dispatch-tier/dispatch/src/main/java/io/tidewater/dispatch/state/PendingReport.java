@@ -107,6 +107,15 @@ public final class PendingReport {
     return waiters != null;
   }
 
+  /** Acts once the latest request for it is answered, which may wait for other reports too. */
+  public void afterAnswer(Runnable action) {
+    if (waiters == null) {
+      action.run();
+    } else {
+      waiters.answer().afterReply(action);
+    }
+  }
+
   public void hold(int moreBytes) {
     extraBytes += moreBytes;
   }
