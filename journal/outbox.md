@@ -37,6 +37,9 @@ A shard that is short of room for serials halves a lasting mark only after all o
 The number of waves is a count and not a time, because a second try must send exactly the rows that the first did.
 Waves cost a single key its speed: 270 to 380 rows/s, while the rows behind it wait. A shard that refused the rest of a key's jobs after the first refusal would lift that.
 
+A row that is not valid UTF-8, as a `SQL_ASCII` or `WIN1252` database can hold, failed the query that reads its claim, and so stopped every row for good.
+`tidewater_enqueue` now refuses it, as a UTF-8 database does. Setting it aside instead would take a subtransaction for each row that is read.
+
 ## Runs
 
 [The figures](../docs/reference/performance.md#the-outbox) met both aims with the first design, so nothing was tuned. The relay used about 18 µs of CPU a row, its start included.
@@ -47,3 +50,8 @@ With each relay sending a claim under a sender of its own, it fails, as does `Ou
 Its first run found that the relay's notes went to a logger that the command hides, so an operator could not tell which relay was at work.
 
 In one run with TLS and roles that had only the manual's rights, a relay was killed between saving 30 jobs and deleting their rows. The jobs finished, and the next relay started over seven minutes later, past the time for which other marks are kept. It made no job.
+
+Two more runs checked what handlers got against a ledger that was written in the same transactions. They had TLS, tokens, two relays, and three nodes that grew to five, so that 3 shards split into 10.
+They took 9 kills of a node, 10 of a relay and 12 of PostgreSQL, and froze a relay and a node twice each. The second had `synchronous_commit = off` and serializable transactions as the database's defaults.
+Of 396,622 valid rows none was lost, and no rolled-back one ran. None of the 288,082 for plain handlers ran twice, and none of the 28,532 with order keys out of turn. The rest went to bulk handlers in five languages, which repeated 103 runs.
+A relay that was cut off from the cluster, while the other met a quota with its claim, made no second job when it came back. A change of the token's rights [does](bugs/outbox-resend-without-right.md).

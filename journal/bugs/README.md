@@ -350,6 +350,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A backlog behind an order key had an age of zero](ordered-backlog-shows-no-age.md)
 - [An ordered job could start after its expiry](ordered-job-starts-after-expiry.md)
 - [Ordered jobs passed a queue's quota](ordered-jobs-pass-queue-quota.md)
+- [Open: an outbox row makes two jobs if it is resent while the relay lacks the right](outbox-resend-without-right.md)
 - [A job of over a quarter of dispatch memory waits beside an idle worker](outsize-job-waits-for-room.md)
 - [In a lasting overload, workers dialled their witnesses again and again](overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](overload-saves-given-up-jobs.md)

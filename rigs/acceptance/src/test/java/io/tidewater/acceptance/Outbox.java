@@ -59,6 +59,21 @@ final class Outbox implements AutoCloseable {
     }
   }
 
+  /** Until the connection ends, a relay can save jobs, but not delete their rows. */
+  Connection holdDeletions() throws SQLException {
+    Connection blocker = postgres.connect();
+    blocker
+        .createStatement()
+        .execute(
+            """
+            SELECT pg_advisory_lock(1);
+            CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql
+              AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
+            CREATE TRIGGER hold BEFORE DELETE ON tidewater_outbox EXECUTE FUNCTION hold()
+            """);
+    return blocker;
+  }
+
   void awaitRows(int count) throws InterruptedException {
     Api.eventually(() ->
         assertThat(postgres.query("SELECT count(*) FROM tidewater_outbox"))

@@ -1,6 +1,7 @@
 package io.tidewater.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.LocalCluster;
 import java.net.http.HttpClient;
@@ -12,6 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -74,17 +77,7 @@ class OutboxTest {
   @Test
   void aClaimThatIsSentAgainAfterItsJobsHaveFinishedMakesNoMore() throws Exception {
     Program first = outbox.startRelay(cluster);
-    try (Connection blocker = outbox.postgres.connect()) {
-      // The relay can save the jobs, but not delete their rows.
-      blocker
-          .createStatement()
-          .execute(
-              """
-              SELECT pg_advisory_lock(1);
-              CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql
-                AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; END';
-              CREATE TRIGGER hold BEFORE DELETE ON tidewater_outbox EXECUTE FUNCTION hold()
-              """);
+    try (Connection _ = outbox.holdDeletions()) {
       outbox.commit(
           job("'payload':'1'"), job("'id':'own'"), job("'id':'edit','if_running':'run_again'"));
       api.lease(queue, 3).forEach(job -> api.report(job, "complete", ""));
@@ -129,6 +122,27 @@ class OutboxTest {
     }
     outbox.awaitRows(0);
     assertThat(waiting()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SQL_ASCII", "WIN1252"})
+  void textThatNoRelayCouldReadIsRefusedAtTheCall(String encoding) throws Exception {
+    try (Connection first = outbox.postgres.connect()) {
+      first
+          .createStatement()
+          .execute("CREATE DATABASE legacy TEMPLATE template0 ENCODING '" + encoding + "'");
+    }
+    String url = outbox.postgres.url().replaceAll("postgres$", "legacy");
+    assertThat(outbox.command("init", "--postgres", url).awaitExit()).isZero();
+    try (Connection legacy = outbox.postgres.connect("legacy")) {
+      Outbox.enqueue(legacy, job("'payload':'café'"));
+      String call =
+          "SELECT tidewater_enqueue(jsonb_build_object('type', 't', 'payload', E'\\x81'))";
+      assertThatThrownBy(() -> legacy.createStatement().execute(call))
+          .hasMessageContainingAll("0x81", "UTF8");
+    }
+    outbox.command("run", "--postgres", url, "--servers", cluster.addresses().getFirst());
+    assertThat(api.lease(queue, 1).getFirst().get("payload").asString()).isEqualTo("café");
   }
 
   @Test

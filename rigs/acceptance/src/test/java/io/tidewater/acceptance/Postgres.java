@@ -42,8 +42,12 @@ final class Postgres implements AutoCloseable {
   }
 
   Connection connect() throws SQLException {
+    return connect("postgres");
+  }
+
+  Connection connect(String database) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:" + port + "/postgres", "test", "se+cr@t");
+        "jdbc:postgresql://127.0.0.1:" + port + "/" + database, "test", "se+cr@t");
   }
 
   /** The first column of each row. */

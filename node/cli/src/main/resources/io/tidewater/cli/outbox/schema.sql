@@ -34,8 +34,9 @@ BEGIN
   IF jsonb_typeof(job) = 'object' AND job ->> 'id' IS NULL AND job ->> 'batch' IS NULL THEN
     job := job || jsonb_build_object('id', gen_random_uuid());
   END IF;
+  -- The conversion refuses text that has no UTF-8 form. No relay could read such a row, or get past it.
   INSERT INTO tidewater_outbox (queue, bytes, job)
-  VALUES (coalesce(job ->> 'queue', 'default'), octet_length(job::text), job);
+  VALUES (coalesce(job ->> 'queue', 'default'), octet_length(convert_to(job::text, 'UTF8')), job);
   RETURN job ->> 'id';
 END
 $$;

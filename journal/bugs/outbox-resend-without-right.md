@@ -1,0 +1,18 @@
+# An outbox row makes two jobs if it is resent while the relay lacks the right
+
+**Open.** A relay saves a claim's jobs, and dies before it deletes their rows. The jobs finish. The token then loses `produce` on their queue, a relay starts, and the right is given back.
+Each of 30 rows ran twice. Nothing is lost.
+
+**Cause.** Rights are checked before a shard looks at its marks, so the resend gets `forbidden` and not its first answer. `ClaimSending.take` treats that like `quota_exhausted`, which shards do remember, as proof that the row is not saved.
+The claim is settled, and the rows are later sent under new serials.
+
+**Weighed on paper.**
+
+| Option | Catch |
+|---|---|
+| Keep a resent claim open while any row is `forbidden` | A queue that the token never had is in a claim every second. A fault then would stop all other queues' rows |
+| Set such rows aside | Likewise, it would set aside rows that were never saved, and break their keys' order |
+| Keep the sender and serial with each such row | It needs two columns, and that sender must make no further claim, or its floor would pass them |
+| Let a shard answer a forbidden job from its token's own marks, and record the refusal there | The most promising, as `forbidden` would then be like a quota. It changes the check of rights |
+
+**Test.** `OutboxRightsTest.aRowThatIsSentAgainWhileTheRightIsMissingMakesOneJob`.
