@@ -88,6 +88,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An only copy whose index has gone back can wait for `accept-risk`](cut-index-waits-for-accept-risk.md)
 - [One cut link in a split's last pass stopped the child's range](cut-link-in-split-stops-range.md)
 - [One cut link left outcomes unanswered](cut-link-leaves-outcomes-unanswered.md)
+- [A cut-off dispatcher holds its workers' outcomes](cut-off-dispatcher-holds-outcomes.md)
 - [One cut link kept jobs from the pollers at both its ends](cut-link-starves-pollers.md)
 - [One cut link stopped limited jobs, and failed the statistics](cut-link-stops-limited-jobs.md)
 - [A cut link used up the start of a slow rate](cut-link-uses-up-slow-start.md)

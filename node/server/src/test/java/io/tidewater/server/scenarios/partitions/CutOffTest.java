@@ -14,6 +14,7 @@ import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Selection;
@@ -177,6 +178,38 @@ class CutOffTest {
     }
 
     assertThat(startsMillis).allMatch(millis -> millis - lostAtMillis < 1_000);
+  }
+
+  /** Until then the job keeps its permit, and its lease is running out. */
+  @Test
+  @ExpectedToFail(
+      value = "cut-off-dispatcher-holds-outcomes",
+      withExceptions = AssertionError.class)
+  void aCutOffDispatcherSendsItsWorkersOnWithTheirOutcomes() {
+    SmallCluster cluster = new SmallCluster(1);
+    cluster.world.runFor(5_000);
+    Host<Poller> worker = cluster.world.addHost(100, at -> new Poller(cluster.world, at, 1));
+    worker.start();
+    worker.execute(Poller::poll);
+    for (int job = 0; job < 10; job++) {
+      cluster.enqueue(new NewJob("job" + job, QUEUE, "a", 0, 0, Map.of(), new byte[1]));
+    }
+    cluster.world.runFor(2_000);
+    List<Delivery> jobs = List.copyOf(worker.program().jobs);
+    int lone = jobs.getFirst().lease().dispatcher();
+    var others = IntStream.rangeClosed(1, 3).filter(id -> id != lone).boxed().toList();
+    cluster.world.network().partition(List.of(lone), others);
+    List<Outcome.Status> answers = new ArrayList<>();
+
+    for (Delivery job : jobs) {
+      Outcome done = Outcome.of(job.lease(), Outcome.Action.COMPLETE);
+      worker.execute(poller -> {
+        var _ = poller.core.report(done).thenAccept(answers::add);
+      });
+    }
+    cluster.world.runFor(2_900);
+
+    assertThat(answers).hasSize(10).containsOnly(Outcome.Status.OK);
   }
 
   @ParameterizedTest(name = "node {0} is dead, and the bound is the caller's: {1}")
