@@ -51,6 +51,20 @@ Two rules of trailing had to change:
 
 **A wrong guess.** A test saw only 58% of a backlog put off, and we blamed that second rule. Changing it left the count the same to the job. The test's small log was short of room, and a leader without room trails nobody.
 
+### When the disks are saturated
+
+A test on real nodes found that nothing was put off just when it mattered most. Trailing stopped once the usual round trip reached 100 ms, which full queues cause. Three copies then kept the queues full, so one dip was enough for good.
+Where every disk is strained, the leader now waits four of the spare's writes, up to 2 s.
+
+Three nodes took 1,500 jobs of 15 KB a second into a backlog. A shim held each disk to 24 MB/s, and to 12 for five seconds. These are single runs on four busy cores, from 20 to 45 s after the dip.
+
+| Build | Written, MB/s a node | Enqueue p50; p99, ms | Debt |
+|---|---|---|---|
+| c267454c | 22.7 | 623; 4,913 | None |
+| With the longer wait | 16.0 | 26; 121 | Stands |
+
+The longer wait alone left 3 to 6 of 8 seeds of the new test failing. A disk whose every write is slow reports no stalls, so leaders passed their shards among equally slow disks, and a handover that timed out could elect the debtor. A stall must now also be four times as long as the successor's writes. Real nodes still made three handovers in that run.
+
 ## What the simulator found
 
 | Fault | Cause |
@@ -110,5 +124,7 @@ B's recovery is the weak phase now. It read 57 MB/s, as the log was bypassing th
 - **A repeat of an ID of over 48 bytes,** at a debtor that leads, is answered `unknown` until `Repair` has fetched the record, and is logged as damage.
 - **After both holders are lost,** `Repair` gives up about 5,000 payloads a second, by its constants, and the empty replicas wait for that. A debt of millions would take many minutes.
 - **A stall of an hour has not been run.** `DebtTest` holds a debt for a simulated minute.
+- **A backup is slow while commits are.** With enqueues at 50 to 130 ms it read 400 jobs, or 6.5 MB, a second. It was not traced.
+- **A refill competes with the load.** On saturated disks and starved cores, an emptied node took 91 s to catch up in one run, and had not after 102 s in another. Neither lost a job.
 - The planner does not know of debts. It repairs no shard sooner for one, and a preferred leader that owes does not get its shard until it has paid.
 - The rehearsal has no cut entry, so that code is compiled when it is first needed.

@@ -61,6 +61,19 @@ class OwedPayloadsTest {
   }
 
   @Seeds
+  void payloadsAreStillPutOffOnceEveryWriteIsVerySlow(long seed) {
+    Cluster cluster = inDebt(seed, 3);
+    cluster.machine(3, 1).paying = false;
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(120_000));
+    cluster.world.runFor(4_000);
+    long last = cluster.history(1).last();
+    int putOff = cluster.machine(3, 1).owedCount();
+    cluster.world.runFor(2_000);
+    long saved = cluster.history(1).last() - last;
+    assertThat((long) cluster.machine(3, 1).owedCount() - putOff).isGreaterThan(saved / 2);
+  }
+
+  @Seeds
   void theSparePaysOnceAHolderIsDown(long seed) {
     for (int holder : List.of(1, 2)) {
       Cluster cluster = inDebt(seed, 3);

@@ -228,8 +228,11 @@ final class Handover {
     return own.hasMuchSlowerDiskThan(peer.health()) && (drains || isFit(peer, own));
   }
 
+  /** A disk whose every write is slow reports no stalls, and is no better for that. */
   private static boolean stallsLess(Progress peer, Health own) {
-    return own.stallsMuchMoreThan(peer.health()) && isFit(peer, own);
+    return own.stallsMuchMoreThan(peer.health())
+        && own.stallsMuchLongerThan(peer.writeMillis())
+        && isFit(peer, own);
   }
 
   private static boolean isFit(Progress peer, Health own) {

@@ -36,8 +36,11 @@ public record Health(
 
   /** Nodes that share a disk stall alike, and gain nothing by passing the lead around. */
   boolean stallsMuchMoreThan(Health other) {
-    long otherMillis = Objects.requireNonNullElse(other.stallMillis, Stalls.MILLIS_MIN);
-    return stallMillis != null && stallMillis >= SLOW_DISK_FACTOR * otherMillis;
+    return stallsMuchLongerThan(Objects.requireNonNullElse(other.stallMillis, Stalls.MILLIS_MIN));
+  }
+
+  boolean stallsMuchLongerThan(long millis) {
+    return stallMillis != null && stallMillis >= SLOW_DISK_FACTOR * millis;
   }
 
   boolean isStrained() {

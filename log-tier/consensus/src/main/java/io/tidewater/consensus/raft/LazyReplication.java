@@ -7,6 +7,7 @@ import io.tidewater.consensus.wal.GroupStore;
 import io.tidewater.platform.Component;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Lets the followers that a commit does not need lag behind a busy log. Most jobs have finished by
@@ -35,6 +36,11 @@ final class LazyReplication {
   private static final long STRAINED_SLACK_NANOS = 20_000_000;
 
   private static final long LATE_NANOS_MAX = 100_000_000;
+
+  /** Full queues make every write slow, and they shrink only if payloads are still put off. */
+  private static final long STRAINED_LATE_NANOS_MAX = 2_000_000_000;
+
+  private static final int STRAINED_WRITES = 4;
   private static final long PAUSE_MILLIS = 40;
   private static final long TICKS_PER_WEIGHING = 3 * DELAY_MILLIS / Component.TICK_MILLIS;
   private static final long REST_MILLIS_MIN = 200;
@@ -224,16 +230,18 @@ final class LazyReplication {
 
   /**
    * How much longer the needed followers and the leader's own disk may take. They get twice as long
-   * as a spare follower would need.
+   * as a spare follower would need, and four times where every disk is the limit.
    */
   private long patienceNanos() {
     long limitNanos = LATE_NANOS_MAX;
+    long spareNanos = STRAINED_LATE_NANOS_MAX;
     long usualNanos = ownWrites.usualNanos();
     long waitedNanos = ownWrites.waitedNanos();
     for (Progress peer : leadership.peers()) {
       if (isSpare(peer)) {
         long slackNanos = peer.health().isStrained() ? STRAINED_SLACK_NANOS : LATE_SLACK_NANOS;
         limitNanos = Math.min(limitNanos, 2 * peer.roundTrip().usualNanos() + slackNanos);
+        spareNanos = Math.min(spareNanos, TimeUnit.MILLISECONDS.toNanos(peer.writeMillis()));
       } else if (isVoter(peer)) {
         if (!peer.isStreaming() || !isSound(peer.health())) {
           return 0;
@@ -242,9 +250,14 @@ final class LazyReplication {
         waitedNanos = Math.max(waitedNanos, peer.roundTrip().waitedNanos());
       }
     }
+    boolean areAllStrained = areAllStrained();
+    long strainedNanos = Math.min(STRAINED_WRITES * spareNanos, STRAINED_LATE_NANOS_MAX);
+    if (areAllStrained && strainedNanos > LATE_NANOS_MAX) {
+      return strainedNanos - waitedNanos;
+    }
     return usualNanos >= limitNanos
         ? 0
-        : (areAllStrained() ? LATE_NANOS_MAX : limitNanos) - waitedNanos;
+        : (areAllStrained ? LATE_NANOS_MAX : limitNanos) - waitedNanos;
   }
 
   /** The spare is then as late as the others, and whole entries for it would only add to that. */

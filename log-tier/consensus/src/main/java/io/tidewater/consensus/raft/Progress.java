@@ -7,6 +7,7 @@ import io.tidewater.consensus.state.Position;
 import io.tidewater.consensus.wal.GroupStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,11 @@ final class Progress {
 
   int node() {
     return node;
+  }
+
+  /** What a write takes there. A new leader has timed few, so the last reported one counts too. */
+  long writeMillis() {
+    return Math.max(TimeUnit.NANOSECONDS.toMillis(roundTrip.usualNanos()), health.diskLagMillis());
   }
 
   RoundTrip roundTrip() {
