@@ -255,6 +255,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A completed ID can read `dead` again](look-up-falls-back-to-other-types-letter.md)
 - [A look-up gave an older job's end](look-up-gives-older-jobs-end.md)
 - [A look-up missed a job that was being redriven](lookup-during-redrive.md)
+- [A link between two nodes that loses packets stays in use](lossy-peer-link-stays-in-use.md)
 - [A lost copy was not replaced where no node had room for a whole shard](lost-copy-fits-nowhere.md)
 - [An only copy that lost its index in a move stayed down](lost-index-in-a-move.md)
 - [A lost index ran completed, remembered jobs again](lost-index-reruns-remembered-jobs.md)
