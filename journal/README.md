@@ -117,6 +117,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Which thread owns a socket, and when is it read? | [loops-and-beats](loops-and-beats.md) |
 | How is the beat set, and what do callers get who wait for each enqueue? | [waiting-callers](waiting-callers.md) |
 | How many packets does a job take? | [packets-of-a-job](packets-of-a-job.md) |
+| How does the main job compare with 0.4.0? | [figures-at-a445ebd8](figures-at-a445ebd8.md) |
 | What did each step of the fast path gain? | [fast-path-steps](fast-path-steps.md) |
 | Can the JDK's cache replace the warm-up? | [aot-cache](aot-cache.md) |
 | Why is a node slow when it has just started? | [cold-start](cold-start.md) |

@@ -98,6 +98,7 @@ We expected the advice to win, as it copies nothing. We suppose that it loses by
 
 **No gain was shown in a whole run.** In the one pair of `brownout.json`, the change ran first on a fresh machine and failed at an enqueue p99 of 55 ms, and its parent then passed at 22.
 A small synced write beside them had a p99 of 25 to 31 ms in the first run's stall and recovery, and of 3 and 16 in the second's. The CPU of the calm phases was the same.
+Later runs [suggest that it may do harm](figures-at-a445ebd8.md#a-suspect-segments-allocated-ahead).
 
 **The other bypass stays.** [Removing all of `CacheUse`](log-files-ahead-no-bypass.patch) took the peers' driver flat out from 199,000 jobs/s to 162,000, and from 38 µs a job to 44, in one run each. That bypass begins at 400 MB/s a node, three times the main job's.
 

@@ -126,7 +126,7 @@ The gateway's loops now have a node's two sets of sockets and its [beat](loops-a
 | The counting and the beat of 2 ms | 215 | 104; 0.5 | 5.7, 14.0 |
 | **And loops filled to 85%, not 65%** | **189** | 92; 0.4 | 5.8, 13.2 |
 
-So the median pays 2 ms, as a Java producer's does, for a fifth of the CPU. The counting was 2% of a profile, and by itself is within the noise.
+So the median pays 2 ms, as a Java producer's does, for a fifth of the CPU. A later pair on another machine gained [only a ninth](figures-at-a445ebd8.md#one-job-a-request). The counting was 2% of a profile, and by itself is within the noise.
 
 What is left: the kernel takes 38 µs of the gateway's 92, and Jackson's reading of the payload about 12. The log's writer still takes 15, against 8 or 9 for Java producers. Each loop's jobs reach a shard separately, and the shard sees too few clients to have a beat of its own.
 Having the gathering client wait for all loops, and the shard for all gateways, is the next thing to try.
