@@ -44,3 +44,8 @@ Only `WatchedNode` and the capacity tests have their clients take turns (`TurnTa
 
 Three nodes and the load shared four cores of a busy machine, with `steady.json` at scale 0.7 and the data in memory. From the 20th to the 60th second, 18d105af finished 12,935 jobs a second and d6fce8e6 12,272.
 That is one run each, twenty minutes apart, and neither was checked off. So the [earlier shortfall](cost-of-right-answers.md) of 12% is neither shown to be gone nor traced, and lapses of start leases were not counted.
+
+## Dials in an overload
+
+After this change `PastCapacityTest` counted 1,171, 1,285 and 1,338 dials on its three seeds, against a limit of 1,200. All were to witnesses.
+A witness's connection was closed after 3 s and kept only once it had been dialled again, and each client went through that for each witness. One such return now keeps all of a client's witnesses, which gave 982, 1,145 and 1,162. The margin is thin.

@@ -23,6 +23,7 @@ final class Helpers implements Proxies {
   private final Cluster cluster;
   private final int home;
   private final Map<Integer, Proxy> proxiesByShard = new HashMap<>();
+  private long keptUntilMillis = Long.MIN_VALUE;
 
   Helpers(Cluster cluster, int home) {
     this.cluster = cluster;
@@ -49,6 +50,15 @@ final class Helpers implements Proxies {
       proxiesByShard.put(shard, new Proxy(next, detours));
     }
     return next;
+  }
+
+  /** Whether idle connections to them stay. An overload that needs one again soon needs all. */
+  boolean areKept() {
+    return cluster.scheduler.now() < keptUntilMillis;
+  }
+
+  void keepFor(long millis) {
+    keptUntilMillis = cluster.scheduler.now() + millis;
   }
 
   /** A higher {@code turn} gives the next one. Null if every other node is known to have failed. */

@@ -86,7 +86,6 @@ final class Peer {
   private boolean used;
   private boolean everHeard;
   private boolean subscribed;
-  private long keptUntilMillis = Long.MIN_VALUE;
   private boolean full;
   private boolean cutOff;
   private boolean closed;
@@ -405,17 +404,21 @@ final class Peer {
   void channelIsIdle(Channel channel) {
     if (channel.equals(general) && (subscribed || !general.servesCallers())) {
       linger.cancel();
-      // One that is needed again so soon stays, or a lasting overload would be dialled all along.
-      boolean neededAgain = !subscribed && scheduler.now() < keptUntilMillis;
+      // If one is needed again so soon it stays, or a lasting overload would be dialled all along.
+      boolean neededAgain = !subscribed && cluster.helpers.areKept();
       linger.ringWithin(neededAgain ? UPKEEP_MILLIS : LINGER_MILLIS);
-      keptUntilMillis = neededAgain ? scheduler.now() + UPKEEP_MILLIS : keptUntilMillis;
+      if (neededAgain) {
+        cluster.helpers.keepFor(UPKEEP_MILLIS);
+      }
     }
   }
 
   private void closeIfLeftOver() {
     if (general.isIdle() && (subscribed || !general.servesCallers())) {
       general.close();
-      keptUntilMillis = scheduler.now() + UPKEEP_MILLIS;
+      if (!subscribed) {
+        cluster.helpers.keepFor(UPKEEP_MILLIS);
+      }
       subscribed = false;
     }
   }
