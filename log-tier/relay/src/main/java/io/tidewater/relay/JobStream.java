@@ -8,6 +8,7 @@ import io.tidewater.protocol.message.RelayMessage.Relayed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -39,6 +40,11 @@ final class JobStream {
 
   private record Chosen(JobRef job, Dispatched out) {}
 
+  /** A read of chosen jobs that is under way. */
+  private static final class Load {
+    final List<Runnable> waiters = new ArrayList<>(0);
+  }
+
   private final Relay relay;
   private final ShardLeader leader;
   private final InFlight inFlight;
@@ -48,6 +54,7 @@ final class JobStream {
   private final PriorityQueue<Place> places =
       new PriorityQueue<>(Comparator.comparing(Place::first, ORDER));
   private final Set<Lane> lanes = new HashSet<>();
+  private final Set<Load> loads = new LinkedHashSet<>();
   private long loadingBytes;
 
   JobStream(Relay relay, Session session, Credit credit) {
@@ -94,9 +101,33 @@ final class JobStream {
     }
     if (!chosen.isEmpty()) {
       List<JobRef> jobs = chosen.stream().map(Chosen::job).toList();
-      leader.reads().promptly().load(jobs, loaded -> send(chosen, loaded));
+      Load load = new Load();
+      loads.add(load);
+      leader
+          .reads()
+          .promptly()
+          .load(
+              jobs,
+              loaded -> {
+                loads.remove(load);
+                send(chosen, loaded);
+                load.waiters.forEach(Runnable::run);
+              });
     }
     return steps > 0;
+  }
+
+  /** Runs the action once the jobs that are being read now have been sent. */
+  void afterLoads(Runnable action) {
+    int[] awaited = {loads.size() + 1};
+    Runnable countDown =
+        () -> {
+          if (--awaited[0] == 0) {
+            action.run();
+          }
+        };
+    loads.forEach(load -> load.waiters.add(countDown));
+    countDown.run();
   }
 
   private boolean mayChoose() {

@@ -433,7 +433,13 @@ final class Puller {
         lane.setHeld(lane.isHeld() && more);
       }
       lane.countLoading(1);
-      load(loaded -> reply(Objects.requireNonNull(session), loaded));
+      Runnable serve = () -> load(loaded -> reply(Objects.requireNonNull(session), loaded));
+      if (wanted && chosen.isEmpty()) {
+        // The stream may have just taken the lane's jobs, and a poll ends on hearing of none.
+        session.stream().afterLoads(serve);
+      } else {
+        serve.run();
+      }
     }
     done.run();
     lane.endRead();

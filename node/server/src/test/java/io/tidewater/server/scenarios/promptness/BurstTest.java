@@ -49,7 +49,7 @@ class BurstTest {
     enqueue(80);
     cluster.world.runFor(100);
     assertThat(delivered).hasSize(81).doesNotHaveDuplicates();
-    assertThat(pulled).containsExactly(delivered.getFirst());
+    assertThat(pulled).isEmpty();
   }
 
   @Test
@@ -62,7 +62,7 @@ class BurstTest {
     enqueue(1);
     cluster.world.runFor(1_000);
     assertThat(delivered).hasSize(402).doesNotHaveDuplicates();
-    assertThat(pulled).containsExactly(delivered.getFirst());
+    assertThat(pulled).isEmpty();
   }
 
   @Test
@@ -72,7 +72,24 @@ class BurstTest {
     enqueue(400);
     cluster.world.runFor(400);
     assertThat(delivered).hasSize(401);
-    assertThat(pulled).containsExactly(delivered.getFirst());
+    assertThat(pulled).isEmpty();
+  }
+
+  @Test
+  void noPullComesBackEmptyAheadOfAJobThatTheStreamHasTaken() {
+    List<String> fed = new ArrayList<>();
+    cluster
+        .world
+        .network()
+        .tap((_, _, message) -> {
+          if (message instanceof RelayMessage.Feed feed) {
+            feed.fresh().forEach(job -> fed.add(job.job().id()));
+            feed.pulled().forEach(pull -> fed.add(pull.jobs().size() + " pulled"));
+          }
+          return true;
+        });
+    startWorker(500);
+    assertThat(fed).containsExactly(delivered.getFirst(), "0 pulled");
   }
 
   @Test
