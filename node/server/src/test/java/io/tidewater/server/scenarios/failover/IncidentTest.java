@@ -28,6 +28,12 @@ class IncidentTest {
     assertWithin(1_000, "a kill", incident.runFor(2_000));
     incident.nodes.get(1).start();
     assertWithin(1_000, "its return", incident.runFor(9_000));
+    for (int step = 0; isHandingOver(incident); step++) {
+      assertThat(step).as("a hand-over's two steps take a second").isLessThan(10);
+      assertWithin(1_000, "its return", incident.runFor(100));
+    }
+    // A type has a cause only once one of its jobs has waited there.
+    assertWithin(1_000, "its return", incident.runFor(500));
     assertThat(slowTypesAt(incident, 1)).isGreaterThan(slowTypesAt(incident, 2) * 3 / 4);
 
     incident.cutOff(List.of(3));
@@ -48,6 +54,11 @@ class IncidentTest {
     incident.runFor(1_000);
     incident.workers().forEach(Host::resume);
     assertWithin(1_500, "the workers' pause", incident.runFor(3_000));
+  }
+
+  private static boolean isHandingOver(Incident incident) {
+    var seating = incident.nodes.get(1).program().node().topology().seatingOf(Incident.QUEUE);
+    return seating.seats().stream().anyMatch(seat -> seat.next() != 0 || seat.former() != 0);
   }
 
   private static long slowTypesAt(Incident incident, int index) {

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A graceful stop with no dispatcher left to hand jobs to. */
 class LoneStopTest {
-  private static final int JOBS = 300;
+  /** More than three nodes are offered slots for, so some are left whichever nodes dispatch. */
+  private static final int JOBS = 700;
 
   private final List<LeaseToken> leases = new ArrayList<>();
 
