@@ -186,6 +186,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What happened at ten times the load? | [scale-out](scale-out.md) |
 | Why did a job cost more on more nodes? | [cost-of-size](cost-of-size.md) |
 | Where does an enqueue's time go on three machines? | [three-machines](three-machines.md) |
+| Where does the main job's time go at full size, and past it? | [where-the-time-goes](where-the-time-goes.md) |
 | What do clusters of small machines carry? | [small-machines](small-machines.md) |
 | Why do jobs wait when two-core nodes fail over? | [calm-failover](calm-failover.md) |
 | What happened in a brownout of a full hour? | [real-hour](real-hour.md) |
