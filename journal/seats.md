@@ -161,3 +161,12 @@ That is fixed, and a node now first relieves whichever holder lags most. Neither
 - The second lead of a returning node and its first seat may come in the same plan.
 - `Arrivals`, `QueueWatch` and the part of `Feeds` that divides slots are still there. Without the first, a crowd dials one node before its queue has widened.
 - A dead node inside the tree of strikes cuts its branch off until the map changes.
+
+## A new control leader narrowed a queue that was draining
+
+In `PastCapacityTest` with twelve nodes, lag had widened the queue from 3 to 12. The control group changed its leader in the overload, and the new one had no record of that lag.
+After its 30 s of watching it went by the load alone, and narrowed the queue to 3 with about 45,000 jobs waiting. Completions fell from 4,600 a second to about 600, and the backlog had not cleared after 120 s.
+
+A leader now keeps a width that it finds until the queue's rate has halved, as it does one that it chose. A wrong guess was that a burst of intake had made the rate seem to halve: going by starts changed nothing.
+
+**Not traced:** why the three swamped dispatchers did not widen the queue again.

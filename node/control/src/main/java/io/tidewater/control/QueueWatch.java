@@ -92,6 +92,13 @@ final class QueueWatch {
     seatings.keySet().retainAll(loads.keySet());
     Map<String, Survey.Queue> queues = new TreeMap<>();
     loads.forEach((queue, load) -> {
+      int width = topology.widthOf(queue);
+      if (!seatings.containsKey(queue)
+          && width > 1
+          && load.jobsPerSecond() >= BUSY_QUEUE_JOBS_PER_SECOND) {
+        // An earlier leader may have widened it for lag, which the load alone does not show.
+        lessons.putIfAbsent(queue, new Lesson(width, load.jobsPerSecond()));
+      }
       Lesson lesson = lessons.get(queue);
       Seated seated =
           seatings.merge(
