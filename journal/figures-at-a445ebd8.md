@@ -52,7 +52,7 @@ At scale 2 in memory, five of the seven loaded phases were within 25 ms. The las
 Four of the five runs on disk with [that change](log-files-ahead.md#pages-ahead-of-the-writer) had a sync p99 of 22 to 46 ms in a phase that wrote under 320 MB/s. None of the nine without it had over 13 at such a rate. The two passes with owed payloads were without it.
 
 That may be chance or order. In all three pairs it ran first, and twice as its machine's first run, though B's and C's first runs were sound. A guess: `fallocate` picks other blocks than delayed allocation does, and the host must then supply them.
-**This is the next thing to measure.** Have `SegmentFile.allocate` return false, and run the two in turn, each first on some machine. The change has shown no gain in a whole run, so remove it unless it wins.
+The change had shown no gain in a whole run, so it was taken out. To settle it, run the two in turn, each first on some machine.
 
 ## One job a request
 

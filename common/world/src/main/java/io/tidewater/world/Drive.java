@@ -90,7 +90,6 @@ public final class Drive implements Disk {
   private long logSyncs;
   private boolean failNextSync;
   private boolean punches = true;
-  private boolean allocates;
   private boolean links = true;
   private @Nullable String refusedFolder;
   private String unreadableFolder = "";
@@ -193,11 +192,6 @@ public final class Drive implements Disk {
   /** As on a file system that has no holes. */
   public void refusePunches() {
     punches = false;
-  }
-
-  /** Makes this a file system that can take room for a file without writing it. */
-  public void allowAllocations() {
-    allocates = true;
   }
 
   /** As on a file system that has no hard links. */
@@ -562,20 +556,6 @@ public final class Drive implements Disk {
         throw new ReadFailedException();
       }
       file.read(position, into);
-    }
-
-    /** Short of room it takes what there is, as ext4 does. */
-    @Override
-    public boolean allocate(long from, long to) {
-      if (!allocates) {
-        return false;
-      }
-      beforeChange();
-      long room = Math.max(0, capacityBytes - Drive.this.usedBytes());
-      int bytes = Math.toIntExact(Math.clamp(to - file.size(), 0, room));
-      file.write(file.size(), ByteBuffer.allocate(bytes));
-      peakBytes = Math.max(peakBytes, Drive.this.usedBytes());
-      return file.size() >= to;
     }
 
     @Override

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +20,6 @@ final class FileChores {
 
   private final Disk disk;
   private final Queue<Chore> waiting = new ConcurrentLinkedQueue<>();
-
-  /** The newest file, if the page cache has no pages for it yet. */
-  private final AtomicReference<@Nullable SegmentFile> untouched = new AtomicReference<>();
-
   private long added;
   private volatile long done;
 
@@ -41,7 +36,7 @@ final class FileChores {
     this.disk = disk;
   }
 
-  /** How many there have been so far, for {@link #doFirst}. */
+  /** How many there have been so far, for {@link #finish}. */
   long count() {
     return added;
   }
@@ -68,14 +63,9 @@ final class FileChores {
     add(this::syncDeletion);
   }
 
-  /** If there is no room, the writer finds that out in its own {@link #open} or write. */
-  void create(SegmentFile file, int segmentBytes) {
-    addIfRoom(() -> {
-      open(file);
-      if (file.size() == 0 && file.allocate(segmentBytes)) {
-        untouched.set(file);
-      }
-    });
+  /** If there is no room, the writer finds that out in its own {@link #open}. */
+  void create(SegmentFile file) {
+    addIfRoom(() -> open(file));
   }
 
   /** Only a whole file is reused, since only that is sure to need no more room on the disk. */
@@ -114,21 +104,9 @@ final class FileChores {
   }
 
   /**
-   * Does the first so many, and then gives the newest file its pages. That is no chore, because the
-   * writer must never wait for it.
-   */
-  void finish(long count) throws IOException {
-    doFirst(count);
-    SegmentFile file = untouched.getAndSet(null);
-    if (file != null) {
-      file.touchPages();
-    }
-  }
-
-  /**
    * Does the first so many, and blocks. After a {@link DiskFullException} it may be tried again.
    */
-  void doFirst(long count) throws IOException {
+  void finish(long count) throws IOException {
     while (done < count) {
       doNext(count);
     }

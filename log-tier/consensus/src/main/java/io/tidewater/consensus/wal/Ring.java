@@ -434,7 +434,7 @@ public final class Ring implements WalReader, WalSegments {
     if (old != null) {
       chores.recycle(old, file, segmentBytes);
     }
-    chores.create(file, segmentBytes);
+    chores.create(file);
     return file;
   }
 

@@ -16,9 +16,6 @@ final class SegmentFile {
           .alignedSlice(BatchHeader.BLOCK_BYTES)
           .asReadOnlyBuffer();
 
-  /** Takes what {@link #touchPages} reads, which nobody looks at. */
-  private static final ByteBuffer DISCARDED = ByteBuffer.allocateDirect(1 << 18);
-
   private final int number;
   private final Disk disk;
   private final String folder;
@@ -101,31 +98,6 @@ final class SegmentFile {
   void writeZeros(long from, long to) throws IOException {
     for (long offset = from; offset < to; offset += ZEROS.capacity()) {
       write(offset, ZEROS.slice(0, (int) Math.min(ZEROS.capacity(), to - offset)));
-    }
-  }
-
-  /** Grows an empty file without writing to it. Where the file system cannot, it stays empty. */
-  boolean allocate(int bytes) throws IOException {
-    if (!opened().allocate(0, bytes)) {
-      opened().truncate(0);
-      return false;
-    }
-    size = bytes;
-    return true;
-  }
-
-  /**
-   * Has the page cache find pages for an allocated file, which reads nothing from the disk. That is
-   * three quarters of a write's copy, and more where a virtual machine's host must supply them. A
-   * read gets larger pages than {@link #prefetch} does, which are cheaper to write and sync.
-   */
-  void touchPages() {
-    try {
-      for (long offset = 0; offset < size; offset += DISCARDED.capacity()) {
-        read(offset, DISCARDED.duplicate());
-      }
-    } catch (IOException _) {
-      // The file has left the log meanwhile, or the writer will meet the same fault.
     }
   }
 

@@ -72,7 +72,7 @@ public final class Wal {
     stores = recovery.stores();
     foundDamage = recovery.foundDamage();
     long incarnation = platform.random().nextLong();
-    writer = new BatchWriter(platform.disk(), ring, incarnation, recovery.end());
+    writer = new BatchWriter(platform.disk(), platform.clock(), ring, incarnation, recovery.end());
     durableEnd = recovery.end();
     writtenEnd = durableEnd;
     batcher = new Batcher(ring, stores, time, platform.random(), durableEnd);
@@ -325,7 +325,9 @@ public final class Wal {
     Segment target = batcher.segment();
     long previousEnd = writtenEnd;
     int removalCount = batcher.pendingRemovals();
-    boolean uncached = cacheUse.bypasses(batch.recordBytes(), ring.readBytes(), time.millis());
+    boolean grows = !ring.isWhole(target.file());
+    boolean uncached =
+        cacheUse.bypasses(batch.recordBytes(), grows, ring.readBytes(), time.millis());
     boolean onlyCopy = commitsAlone();
     busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
     bytesUnderWay += batch.recordBytes();
@@ -336,13 +338,16 @@ public final class Wal {
         .run(
             Pool.WAL,
             () -> {
-              long end = writer.write(batch, target, previousEnd, uncached, onlyCopy);
+              var written = writer.write(batch, target, previousEnd, uncached, onlyCopy);
               strain.wrote(askedAtNanos);
-              return end;
+              return written;
             },
-            end -> {
+            written -> {
+              if (grows && !uncached) {
+                cacheUse.grew(BatchHeader.padded(batch.recordBytes()), written.copyNanos());
+              }
               batcher.removalsWritten(removalCount);
-              durableEnd = end;
+              durableEnd = written.end();
               batch.succeeded(writesUnderWay > 1);
               wroteTo(target);
               finished(batch.recordBytes(), false);

@@ -2,13 +2,13 @@ package io.tidewater.consensus.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.world.Drive;
+import io.tidewater.platform.Disk;
 import io.tidewater.world.World;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class SegmentFileTest {
-  private final Drive disk =
+  private final Disk disk =
       new World(1)
           .addHost(
               1,
@@ -34,19 +34,6 @@ class SegmentFileTest {
     file.takeBack();
 
     assertThat(file.isGivenAway()).isFalse();
-  }
-
-  @Test
-  void anAllocationThatDoesNotFitTakesNoRoom() throws IOException {
-    SegmentFile file = new SegmentFile(disk, 1);
-    file.open();
-    disk.allowAllocations();
-    disk.setCapacityBytes(disk.usedBytes() + 10_000);
-
-    assertThat(file.allocate(20_000)).isFalse();
-
-    assertThat(file.size()).isZero();
-    assertThat(disk.fileSizes()).containsEntry(file.name(), 0);
   }
 
   @Test

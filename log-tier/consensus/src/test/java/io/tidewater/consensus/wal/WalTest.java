@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WalTest {
@@ -44,17 +42,7 @@ class WalTest {
 
   @Seeds
   void aCrashAtAnyDiskOperationLosesNothingCommitted(long seed) {
-    crashAtEachOperation(Cluster.ofOneGroup(seed, 1, 128 << 10), seed);
-  }
-
-  @Seeds
-  void norDoesOneWhereFilesAreAllocatedAhead(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 1, 128 << 10);
-    cluster.host(1).drive().allowAllocations();
-    crashAtEachOperation(cluster, seed);
-  }
-
-  private static void crashAtEachOperation(Cluster cluster, long seed) {
     cluster.startLoad(1, 10_000);
     for (int operation = 1; operation <= 40; operation++) {
       cluster.host(1).crashAtDiskOperation(operation, (seed + operation) % 3 != 0);
@@ -81,20 +69,15 @@ class WalTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theNextFileIsThereBeforeTheLogComesToIt(boolean allocates) {
+  @Test
+  void theNextFileIsThereBeforeTheLogComesToIt() {
     Cluster cluster = Cluster.ofOneGroup(1, 1, WAL_BYTES);
-    if (allocates) {
-      cluster.host(1).drive().allowAllocations();
-    }
     cluster.commit(1, 30, 5_000);
     cluster.world.runFor(100);
     int newest = Objects.requireNonNull(wal(cluster, 1).ring().newest()).file().number();
     assertThat(cluster.host(1).drive().fileSizes())
         .containsEntry("wal/" + (newest - 1), wal(cluster, 1).ring().segmentBytes())
-        .containsEntry(
-            "wal/" + (newest + 1), allocates ? wal(cluster, 1).ring().segmentBytes() : 0);
+        .containsEntry("wal/" + (newest + 1), 0);
   }
 
   @Seeds
@@ -256,23 +239,6 @@ class WalTest {
     cluster.commit(1, 1_000, 5_000);
     assertThat(cluster.consensus(1).walBytes()).isLessThan(WAL_BYTES * 7 / 8);
     cluster.host(1).drive().setCapacityBytes(Long.MAX_VALUE);
-    cluster.commit(1, 1_000, 5_000);
-    assertThat(cluster.consensus(1).walBytes()).isBetween(WAL_BYTES * 7 / 8, WAL_BYTES);
-  }
-
-  @Seeds
-  void soDoesOneThatIsTooFullToAllocateTheNextFile(long seed) {
-    Cluster cluster = Cluster.ofOneGroup(seed, 1, WAL_BYTES);
-    Drive drive = cluster.host(1).drive();
-    drive.allowAllocations();
-    cluster.machine(1, 1).checkpointWanted(cluster.replica(1).applied().index());
-    cluster.world.runFor(20);
-    drive.setCapacityBytes(drive.usedBytes() + seed * 25_000 + 100);
-    cluster.commit(1, 500, 5_000);
-    assertThat(cluster.consensus(1).walBytes()).isLessThan(WAL_BYTES);
-    cluster.reboot(1, _ -> {});
-    cluster.commit(1, 500, 5_000);
-    drive.setCapacityBytes(Long.MAX_VALUE);
     cluster.commit(1, 1_000, 5_000);
     assertThat(cluster.consensus(1).walBytes()).isBetween(WAL_BYTES * 7 / 8, WAL_BYTES);
   }

@@ -123,12 +123,6 @@ record BackedDisk(Disk disk, Ballast ballast) implements Disk {
       file.read(position, into);
     }
 
-    /** Room that is only taken early is not worth any ballast. */
-    @Override
-    public boolean allocate(long from, long to) {
-      return file.allocate(from, to);
-    }
-
     @Override
     public void prefetch(long position, int length) {
       file.prefetch(position, length);

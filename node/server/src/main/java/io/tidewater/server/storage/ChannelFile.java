@@ -20,11 +20,7 @@ final class ChannelFile implements DiskFile {
   private static final int STEP_BYTES = 512 << 10;
 
   private static final long SHRINK_STEP_BYTES = 2 << 20;
-
-  /** The types of ext4, XFS and tmpfs. */
-  private static final Set<Long> RESERVING_TYPES =
-      Set.of(FreeSpace.EXT_TYPE, 0x58465342L, 0x01021994L);
-
+  private static final long XFS_TYPE = 0x58465342;
   private static final Object SHRINKING = new Object();
 
   private final Path path;
@@ -123,7 +119,7 @@ final class ChannelFile implements DiskFile {
   public boolean allocate(long from, long to) {
     Libc.FileSystem system = Libc.statfs(path);
     return system != null
-        && RESERVING_TYPES.contains(system.type())
+        && (system.type() == FreeSpace.EXT_TYPE || system.type() == XFS_TYPE)
         && natively(path, false, descriptor -> Libc.allocate(descriptor, from, to - from) == 0);
   }
 

@@ -115,8 +115,6 @@ public final class Cluster {
     if (id == 2) {
       // So one replica copies the backlog that the others keep.
       host.drive().refuseLinks();
-    } else {
-      host.drive().allowAllocations();
     }
     host.mayStopOn(failure -> mayStop(host, failure));
     host.onStop(reason -> stopped(host, reason));
