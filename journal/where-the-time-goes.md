@@ -4,7 +4,7 @@
 
 ## The questions
 
-One machine has neither the disk nor the cores for these. Each was written down before its machines were borrowed.
+One machine has neither the disk nor the cores for these. Each was written down before its run.
 
 1. In the whole hour at full size, on 27 servers of two cores, how far is each phase from the least time that those machines need? What do they do meanwhile, and why are the last ones last?
 2. Do seats in the map and the stream of young jobs shorten the waits there?
@@ -59,7 +59,7 @@ The bare program took 15 and 69 ms in the middle team, and 26 to 205 ms at p99 o
 | Zone back, 600-900 | The same | Has no end | 27; 661 | 31; 53,477 | 21, 38, 1, 17, 22 |
 | Drain of 9 million, from 900 | 173 s | 165, 345 s, **never** | 30; 688 | 35; 76,115 | 19, 37, 1, 20, 22 |
 
-With no fault, healthy jobs' p99 wait fell ninefold, and the worst from 289 s to 17. **The zone cut went worse, and the run failed:** 225,335 jobs were still waiting when the workers stopped, 345 s into the drain. Looking each of them up took too long, so only 11,768 were, and all were there. 21,226 ran an extra time.
+With no fault, healthy jobs' p99 wait fell ninefold, and the worst from 289 s to 17. **The zone cut went worse, and the run failed:** 225,335 jobs were still waiting when the workers stopped, 345 s into the drain. All 53,325,887 saved jobs were checked off, which took 12 minutes of look-ups. None was lost, and 21,226 ran an extra time.
 
 - **The cut.** Each team had two servers left, with three shards each. Four servers lost 0.45 to 1.07 of their cores and had 0.05 to 0.15 idle, while six others had 0.3 to 0.5 idle. One team fell to 2,200 of its 5,000 enqueues a second. Nobody was relieved.
   In the hour's cut no machine lost over 0.64, so the two runs do not show whether the code or the machines made the difference.
@@ -92,7 +92,7 @@ Six do not carry their share of 450,000, so 48 such servers were offered the loa
 | 350,000, after a brownout and a kill | 269,831; 248,483 | 1,630; over 1% unanswered | Not taken apart |
 
 **It gave way at 180,000, with a third of the CPU idle.** At 250,000 the six busiest machines had under 0.25 of a core idle, and the idlest 1.6. On those six the optimising compiler took 0.44 to 0.75 of a core, twice the log's thread.
-Of 49,317,798 saved jobs, 601,630 had not finished at the end, and the cluster held 975,079. There was time to look up only 7,860, and all were there. 305,987 ran an extra time.
+Of 49,317,798 saved jobs, 601,630 had not finished in time, and 593,770 of those were never looked up. The cluster still held 975,079, some from enqueues that got no answer. 305,987 ran an extra time.
 
 ## What stands in the way
 
