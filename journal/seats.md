@@ -170,3 +170,13 @@ After its 30 s of watching it went by the load alone, and narrowed the queue to 
 A leader now keeps a width that it finds until the queue's rate has halved, as it does one that it chose. A wrong guess was that a burst of intake had made the rate seem to halve: going by starts changed nothing.
 
 **Not traced:** why the three swamped dispatchers did not widen the queue again.
+
+## A frozen dispatcher that owes no answer
+
+At 870a0d34 `LimitFailoverTest` failed on seed 1: a rate of 200 stood still for 1.4 s when its dispatcher froze. So it did on seed 7, of eight tried.
+The trace showed that no worker was waiting for an answer at that instant. None asked until its lull of a second had passed, though the standby had the jobs by 0.6 s.
+
+A worker whose jobs came at least every 30 ms now asks after 300 ms. Slower flows keep the second, since a gap says little there and each probe is a packet.
+
+Both seeds now stand still for 1.1 s, after one start at 0.6 s. That gives 181 starts on seed 1 and 177 on seed 7, where the test asks for over 180, so it would still fail on some seeds.
+In the first trace the issuer's shard changed leader twice, 0.3 s apart. We suppose that the second change makes the issuer count again, and did not confirm it.
