@@ -176,7 +176,8 @@ A leader now keeps a width that it finds until the queue's rate has halved, as i
 At 870a0d34 `LimitFailoverTest` failed on seed 1: a rate of 200 stood still for 1.4 s when its dispatcher froze. So it did on seed 7, of eight tried.
 The trace showed that no worker was waiting for an answer at that instant. None asked until its lull of a second had passed, though the standby had the jobs by 0.6 s.
 
-A worker whose jobs came at least every 30 ms now asks after 300 ms. Slower flows keep the second, since a gap says little there and each probe is a packet.
+A worker whose jobs are under a limit, and came at least every 30 ms, now asks after 300 ms. Slower flows keep the second, since a gap says little there and each probe is a packet.
+At first this held for all jobs, and `PastCapacityTest`'s twelve nodes then took 1,295 dials, against a limit of 1,200 and 1,162 shortly before. So an idle worker of unlimited jobs can still take 1.2 s to leave a frozen dispatcher.
 
 Both seeds now stand still for 1.1 s, after one start at 0.6 s. That gives 181 starts on seed 1 and 177 on seed 7, where the test asks for over 180, so it would still fail on some seeds.
 In the first trace the issuer's shard changed leader twice, 0.3 s apart. We suppose that the second change makes the issuer count again, and did not confirm it.

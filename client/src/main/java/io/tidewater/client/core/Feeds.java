@@ -245,13 +245,17 @@ final class Feeds {
     feeds.stream().filter(feed -> feed.peer.id == source).forEach(feed -> feed.peer.probeIfQuiet());
   }
 
-  private void noteDelivery() {
+  /**
+   * Under a limit a worker is mostly idle, so nothing else shows it that the flow has stopped.
+   * Elsewhere a sudden gap is usually overload, to which probes would only add.
+   */
+  private void noteDelivery(String type) {
     long now = cluster.scheduler.now();
     usualGapMillis +=
         (Math.max(0, Math.min(now - deliveredAtMillis, LULL_MILLIS)) - usualGapMillis) / 16;
     deliveredAtMillis = now;
     lull.ringWithin(LULL_MILLIS);
-    if (isFlowSteady()) {
+    if (isFlowSteady() && !cluster.topology().limitsOf(demand.queue(), type).isEmpty()) {
       flowStop.ringWithin(STOP_MILLIS);
     }
   }
@@ -410,7 +414,7 @@ final class Feeds {
         }
         cluster.sources().jobsCameFrom(peer.id);
         owner.delivered(got, Freshness.ofDelivery(replySentAtMillis()));
-        noteDelivery();
+        noteDelivery(got.jobs().get(0).job().type());
         boolean first = !hasDelivered;
         hasDelivered = true;
         if (first && shared) {
