@@ -34,7 +34,7 @@ final class BenchMergeCommand implements Callable<Integer> {
       order = 61,
       paramLabel = "DURATION",
       description =
-          "Once the run is known to have failed, look up its unfinished jobs for this long, and count the rest as unchecked (default: 15s).")
+          "List unfinished jobs for this long. If the run has failed, look up the others for as long again, and count the rest as unchecked (default: 15s).")
   private Duration lookUpTime = Duration.ofSeconds(15);
 
   @Mixin private ReportOptions report = new ReportOptions();

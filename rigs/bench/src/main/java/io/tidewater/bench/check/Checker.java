@@ -72,10 +72,8 @@ final class Checker {
     forIntact(leftovers.deadLetters(), dead::put, tally);
     List<Findings> findings = Span.covering(ledger.sends).map(this::judgeSettled).toList();
     findings.forEach(some -> tally.addAll(some.tally()));
-    judgeInDoubt(
-        findings.stream().flatMapToInt(some -> Arrays.stream(some.inDoubt())).toArray(),
-        leftovers,
-        tally);
+    int[] inDoubt = findings.stream().flatMapToInt(some -> Arrays.stream(some.inDoubt())).toArray();
+    judgeInDoubt(judgeListed(inDoubt, leftovers, tally), leftovers, tally);
     leftovers
         .withoutResult(findings.stream().flatMap(some -> some.sample().stream()).toList())
         .forEach(send -> tally.add(Kind.CORRUPTED, send));
@@ -110,6 +108,28 @@ final class Checker {
       }
     }
     return new Findings(tally, inDoubt.build().toArray(), sample);
+  }
+
+  /** Judges the IDs whose jobs a listing shows, and returns those that must still be looked up. */
+  private int[] judgeListed(int[] originals, Leftovers leftovers, Tally tally) {
+    if (originals.length == 0) {
+      return originals;
+    }
+    // A job that is not intact names no ID, so its look-up is what counts it.
+    for (Found job : leftovers.waiting()) {
+      if (job.stamp() != null) {
+        held.set(job.stamp().send());
+      }
+    }
+    IntStream.Builder unlisted = IntStream.builder();
+    for (int original : originals) {
+      if (IntStream.range(original, ledger.endOfId(original)).anyMatch(held::get)) {
+        judge(livesOf(original), tally);
+      } else {
+        unlisted.add(original);
+      }
+    }
+    return unlisted.build().toArray();
   }
 
   /**

@@ -11,6 +11,13 @@ public interface Leftovers {
 
   List<Found> deadLetters();
 
+  /**
+   * The waiting jobs, or as many as there is time to list. A listing is far quicker than look-ups.
+   */
+  default List<Found> waiting() {
+    return List.of();
+  }
+
   /** Looks up IDs, given by the numbers of their first sends, and returns the unfinished jobs. */
   List<Found> unfinished(List<Integer> originals);
 

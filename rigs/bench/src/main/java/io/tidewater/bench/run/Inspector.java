@@ -157,12 +157,28 @@ public final class Inspector implements AutoCloseable {
       }
 
       @Override
+      public List<Found> waiting() {
+        long began = System.nanoTime();
+        List<Found> found = new ArrayList<>();
+        for (Admin admin : admins) {
+          String cursor = null;
+          do {
+            var page = admin.listWaiting(Selections.queue(queue), PAGE_JOBS, cursor);
+            page.jobs().stream().map(read).forEach(found::add);
+            cursor = page.cursor();
+          } while (cursor != null
+              && Duration.ofNanos(System.nanoTime() - began).compareTo(lookUpTime) < 0);
+        }
+        return found;
+      }
+
+      @Override
       public List<Found> unfinished(List<Integer> originals) {
         long began = System.nanoTime();
         List<Found> jobs =
             originals.stream()
                 .map(original -> ledger.idOf(original, payloads))
-                .flatMap(id -> admins.stream().map(admin -> admin.async().lookUp(id)))
+                .flatMap(id -> admins.stream().map(admin -> admin.async().lookUp(queue, id)))
                 .map(view -> view.thenApply(job -> job.filter(Inspector::isUnfinished).map(read)))
                 .gather(Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
                 .flatMap(batch -> batch.stream().flatMap(found -> found.join().stream()))

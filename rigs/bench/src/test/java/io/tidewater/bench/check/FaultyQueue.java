@@ -140,6 +140,12 @@ final class FaultyQueue implements Broker, Leftovers {
     return dead;
   }
 
+  /** Only some, as when the time is up, so that the others are looked up. */
+  @Override
+  public List<Found> waiting() {
+    return held.stream().limit(held.size() / 2).map(job -> found(job, 0)).toList();
+  }
+
   @Override
   public List<Found> unfinished(List<Integer> originals) {
     List<String> ids = originals.stream().map(payloads::id).toList();
