@@ -46,6 +46,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /**
  * One node's dispatcher. It takes sessions from any shard's relay and requests from any worker, and
@@ -150,19 +151,15 @@ public final class Dispatcher implements Component {
   }
 
   public void receive(Link worker, WorkerRequest request) {
-    hear(worker);
-    serve(worker, request);
+    workers.serve(worker, request, now());
   }
 
   /**
-   * A request is a sign of life when it arrives, even if it is {@linkplain #serve served} later.
+   * A new poll or subscription gets no job until the gate has run its admission, before a flush.
+   * All else that its worker says is served meanwhile.
    */
-  public void hear(Link worker) {
-    workers.hear(worker, now());
-  }
-
-  public void serve(Link worker, WorkerRequest request) {
-    workers.serve(worker, request, now());
+  public void admitTakersBy(Executor gate) {
+    takers.admitBy(gate);
   }
 
   /** While its node reaches no shard, it cannot know that a queue is empty. */

@@ -41,6 +41,7 @@ public final class Taker {
   private int slots;
   private int busy;
   private int failures;
+  private boolean mayGetJobs;
   private boolean ended;
   private boolean isCountedElsewhere;
   private boolean visibilityTimeouts;
@@ -160,6 +161,14 @@ public final class Taker {
   /** Whether its worker counts towards the queue's width at another dispatcher. */
   boolean isCountedElsewhere() {
     return isCountedElsewhere;
+  }
+
+  public boolean mayGetJobs() {
+    return mayGetJobs;
+  }
+
+  public void allowJobs() {
+    mayGetJobs = true;
   }
 
   public boolean ended() {
@@ -323,7 +332,7 @@ public final class Taker {
   }
 
   int freeSlots() {
-    return ended || !worker.takesJobs()
+    return ended || !mayGetJobs || !worker.takesJobs()
         ? 0
         : Math.max(0, (worker.health().isFaulty() ? 1 : slots) - busy);
   }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class Takers {
   /** In order of arrival. */
   private final SequencedSet<Taker> all = new LinkedHashSet<>();
 
+  private Executor gate = Runnable::run;
   private long takersMade;
   private long tidiesAt;
   private long drawEndsAt;
@@ -78,6 +80,10 @@ public final class Takers {
     this.strays = strays;
     this.pollers = pollers;
     this.prefetcher = prefetcher;
+  }
+
+  public void admitBy(Executor newGate) {
+    gate = newGate;
   }
 
   @Nullable Worker workerOn(Link link) {
@@ -117,10 +123,18 @@ public final class Takers {
     worker.takers().put(id, taker);
     pool.takers().add(taker);
     all.add(taker);
+    gate.execute(() -> allowJobs(taker));
     if (cutOff) {
       askToRecheck(link);
     }
     return taker;
+  }
+
+  private void allowJobs(Taker taker) {
+    taker.allowJobs();
+    if (!taker.ended() && taker.slots() > 0) {
+      agenda.refresh(taker);
+    }
   }
 
   void awaitDeadline(Taker poll) {
@@ -130,7 +144,8 @@ public final class Takers {
   void tick(long now) {
     while (!polls.isEmpty() && polls.first().deadline() <= now) {
       Taker poll = polls.removeFirst();
-      if (now < poll.deadlineMax() && catalog.expectsJobsSoon(poll.pool().queue())) {
+      if (!poll.mayGetJobs()
+          || (now < poll.deadlineMax() && catalog.expectsJobsSoon(poll.pool().queue()))) {
         poll.waitUntil(now + 1);
         polls.add(poll);
       } else {

@@ -59,15 +59,11 @@ public final class Workers {
     lost = new LostDeliveries(catalog, leases, takers);
   }
 
-  public void hear(Link link, long now) {
+  public void serve(Link link, WorkerRequest request, long now) {
     Worker worker = takers.workerOn(link);
     if (worker != null) {
       heard(worker, now);
     }
-  }
-
-  public void serve(Link link, WorkerRequest request, long now) {
-    Worker worker = takers.workerOn(link);
     switch (request) {
       case WorkerRequest.Report report -> report(link, worker, report, now);
       case WorkerRequest.Subscribe subscribe -> subscribe(link, worker, subscribe, now);

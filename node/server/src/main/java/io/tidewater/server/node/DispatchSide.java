@@ -31,7 +31,7 @@ public final class DispatchSide implements Side {
   private final Dispatcher dispatcher;
   private final LagTolerance lagTolerance;
   private final Detours detours;
-  private final HeldPolls heldPolls;
+  private final PauseCheck pauseCheck;
   private final boolean takesWorkers;
   private long mapVersion;
   private boolean retired;
@@ -40,7 +40,8 @@ public final class DispatchSide implements Side {
     this.detours = detours;
     dispatcher = new Dispatcher(platform, settings.dispatchMemoryBytes());
     lagTolerance = new LagTolerance(platform.clock(), dispatcher);
-    heldPolls = new HeldPolls(platform);
+    pauseCheck = new PauseCheck(platform);
+    dispatcher.admitTakersBy(pauseCheck::admitLater);
     takesWorkers = settings.dispatch();
   }
 
@@ -69,7 +70,7 @@ public final class DispatchSide implements Side {
     } else if (message instanceof LimitMessage.PermitsGranted granted) {
       dispatcher.receive(from, granted);
     } else if (message instanceof TimeMessage.Confirmed confirmed) {
-      heldPolls.receive(confirmed);
+      pauseCheck.receive(confirmed);
     } else if (!retired) {
       dispatcher.receive(from, (RelayMessage.ToDispatcher) message);
     }
@@ -79,8 +80,7 @@ public final class DispatchSide implements Side {
   public synchronized void receive(Link worker, Message message) {
     WorkerRequest request = (WorkerRequest) message;
     if (takesWorkers) {
-      dispatcher.hear(worker);
-      heldPolls.pass(worker, request, () -> dispatcher.serve(worker, request));
+      dispatcher.receive(worker, request);
     } else {
       turnAway(worker, request);
     }
@@ -88,7 +88,6 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized void closed(Link worker) {
-    heldPolls.beforeClosing(worker);
     dispatcher.closed(worker);
   }
 
@@ -104,13 +103,13 @@ public final class DispatchSide implements Side {
 
   @Override
   public synchronized void flush() {
-    heldPolls.flush();
+    pauseCheck.flush();
     dispatcher.flush();
   }
 
   @Override
   public synchronized boolean isAtRest() {
-    return censuses.isEmpty() && heldPolls.isAtRest() && dispatcher.isAtRest();
+    return censuses.isEmpty() && pauseCheck.isAtRest() && dispatcher.isAtRest();
   }
 
   @Override

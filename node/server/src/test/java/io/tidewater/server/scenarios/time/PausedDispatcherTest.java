@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hypervisor freezes the dispatcher's machine with its clocks, and a poll waits for it. */
 class PausedDispatcherTest {
@@ -53,9 +52,6 @@ class PausedDispatcherTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "paused-dispatcher-starts-cancelled-job",
-      withExceptions = AssertionError.class)
   void norForAWorkerThatConnectsAsItWakes() {
     pauseBefore(new WorkerRequest.Subscribe(1, QUEUE, List.of(), 1, 10_000, List.of()));
     cluster.world.network().partition(List.of(dispatcher), peers);
