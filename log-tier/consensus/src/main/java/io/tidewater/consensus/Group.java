@@ -69,6 +69,12 @@ public interface Group {
    */
   long followedAtMillis();
 
+  /**
+   * No leader of an earlier term has had a later {@link #followedAtMillis}, or will. It is on this
+   * node's monotonic clock. Only a leader may ask.
+   */
+  long predecessorsFollowedAtMillis();
+
   /** The latest voters that this replica knows to be committed. */
   List<Integer> voters();
 

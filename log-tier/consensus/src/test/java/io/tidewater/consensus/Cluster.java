@@ -73,6 +73,9 @@ public final class Cluster {
           Group group = Objects.requireNonNull(machines.get(id)).group;
           group.placedOn(List.copyOf(plan.holders));
           group.aimFor(plan.aim, plan.preferred);
+          if (namesDeputies && plan.preferred != 0) {
+            group.deputize(plan.aim.get((plan.aim.indexOf(plan.preferred) + 1) % plan.aim.size()));
+          }
         } else if (machines.containsKey(id)) {
           consensus.remove(id);
           machines.remove(id).discard();
@@ -111,6 +114,9 @@ public final class Cluster {
 
   /** Whether a strained spare follower may put payloads off. */
   boolean cutsEntries;
+
+  /** Whether the voter after the preferred one is its deputy. */
+  boolean namesDeputies;
 
   private final List<Host<Node>> hosts = new ArrayList<>();
   private final TreeMap<Integer, Plan> plans = new TreeMap<>();

@@ -151,7 +151,15 @@ public final class DigestMachine implements StateMachine {
   }
 
   /** Pays only when it must, which is the worst that a machine may do. */
+  /** Drops what a leader's clock has of its own. */
+  private long inWorldTime(long monotonicMillis) {
+    return cluster.world.nowMillis() - (platform.clock().monotonicMillis() - monotonicMillis);
+  }
+
   void tick() {
+    if (leading && group.followedAtMillis() != Group.NEVER) {
+      cluster.history(id).wasFollowed(group.term(), inWorldTime(group.followedAtMillis()));
+    }
     if (!paying || busy || owed.isEmpty() || group.mayOwePayloads()) {
       return;
     }
@@ -176,6 +184,7 @@ public final class DigestMachine implements StateMachine {
     assertThat(leading).isFalse();
     leading = true;
     cluster.history(id).leads(platform.self(), term, group.applied().index(), digest);
+    cluster.history(id).inherits(term, inWorldTime(group.predecessorsFollowedAtMillis()));
   }
 
   @Override

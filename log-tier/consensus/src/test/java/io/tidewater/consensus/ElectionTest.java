@@ -143,6 +143,25 @@ class ElectionTest {
   }
 
   @Seeds
+  void aDeputyThatTrailsIsTheFirstToServeAndCountsFromTheLoss(long seed) {
+    Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
+    cluster.namesDeputies = true;
+    cluster.aim(1, cluster.nodes(), 1);
+    cluster.world.network().cut(1, 2);
+    cluster.commit(1, 3, 100);
+    long term = cluster.replica(1).term();
+    long lostAtMillis = cluster.world.nowMillis();
+    cluster.host(1).crash();
+
+    cluster.await("another serves", () -> cluster.leader(1) != 0, 450);
+
+    assertThat(cluster.leader(1)).isEqualTo(2);
+    assertThat(cluster.replica(2).term()).isEqualTo(term + 2);
+    assertThat(cluster.history(1).inheritedAtMillis(term + 2))
+        .isLessThanOrEqualTo(lostAtMillis + 5);
+  }
+
+  @Seeds
   void idleGroupsShareAFewMessagesAndStillFailOver(long seed) {
     Cluster cluster = Cluster.ofOneGroup(seed, 3, WAL_BYTES);
     for (int group = 2; group <= 10; group++) {

@@ -3,6 +3,7 @@ package io.tidewater.consensus;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -13,6 +14,11 @@ public final class History {
   private final int group;
   private final TreeMap<Long, Applied> applied = new TreeMap<>();
   private final Map<Long, Integer> leaders = new HashMap<>();
+
+  /** By term: what its leader took for its majority's last word, and for its predecessors'. */
+  private final TreeMap<Long, Long> followedAtMillis = new TreeMap<>();
+
+  private final TreeMap<Long, Long> inheritedAtMillis = new TreeMap<>();
 
   /** The hashes of the proposals that have been applied. */
   final Set<Integer> hashes = new HashSet<>();
@@ -67,6 +73,30 @@ public final class History {
     check(digest == digestAt(index), "node %d leads term %d with another state", node, term);
     Map.Entry<Long, Applied> next = applied.higherEntry(index);
     check(next == null || next.getValue().term >= term, "node %d lacks entries in %d", node, term);
+  }
+
+  void wasFollowed(long term, long atMillis) {
+    followedAtMillis.put(term, atMillis);
+    inheritedAtMillis.tailMap(term, false).values().forEach(bound -> checkBound(term, bound));
+  }
+
+  void inherits(long term, long bound) {
+    inheritedAtMillis.put(term, bound);
+    followedAtMillis.headMap(term).keySet().forEach(earlier -> checkBound(earlier, bound));
+  }
+
+  long inheritedAtMillis(long term) {
+    return Objects.requireNonNull(inheritedAtMillis.get(term));
+  }
+
+  /** Each of the four readings of a clock may have been rounded down. */
+  private void checkBound(long term, long bound) {
+    long excess = Objects.requireNonNull(followedAtMillis.get(term)) - bound;
+    check(
+        excess <= 2,
+        "a successor's bound is %d ms before the stamp of term %d",
+        (int) excess,
+        term);
   }
 
   private void check(boolean holds, String format, int node, long number) {

@@ -41,6 +41,7 @@ final class RandomFaults {
     cluster = new Cluster(seed, replicas + random.nextInt(3), (128 << 10) << random.nextInt(4));
     world = cluster.world;
     cluster.cutsEntries = true;
+    cluster.namesDeputies = true;
     entryBytesMax = Math.min(20_000, cluster.consensus(1).entryBytesMax());
     if (seed % 8 == 0) {
       world.network().useCodec(Cluster.CODEC);

@@ -79,7 +79,7 @@ final class Session {
     reports = new Reports(this, leader, inFlight, relay.drainMeter());
     drops = new Drops(inherited);
     map = new DispatcherMap(leader.loggedMapVersion());
-    startLease = new StartLease(platform.clock(), detector);
+    startLease = new StartLease(platform.clock(), detector, leader.predecessorsFollowedAtMillis());
     hasUnknownJobs = inherited;
     credit = new Credit(platform.clock());
     stream = new JobStream(relay, this, credit);

@@ -8,7 +8,7 @@ import io.tidewater.protocol.message.RelayMessage;
  *
  * <p>The lease counts from a time that the dispatcher read off its own clock before it spoke, so no
  * delay on either way can stretch it. Nor does it count from later than a majority last followed
- * this leader, so it ends within a term of any successor's election.
+ * this leader, and a successor's voters tell it how late that can have been.
  */
 final class StartLease {
   /** A term, and a fortieth more for clocks whose rates differ. */
@@ -29,11 +29,13 @@ final class StartLease {
   private long lateSinceMillis = ON_TIME;
   private boolean keepsComingLate;
 
-  /** An earlier leader may have renewed the lease until just before now. */
-  StartLease(Clock clock, FailureDetector detector) {
+  /**
+   * A lease that an earlier leader has given may count from as late as {@code inheritedAtMillis}.
+   */
+  StartLease(Clock clock, FailureDetector detector, long inheritedAtMillis) {
     this.clock = clock;
     this.detector = detector;
-    arrivedAtMillis = clock.monotonicMillis();
+    arrivedAtMillis = inheritedAtMillis;
   }
 
   void renew(RelayMessage.Renewal renewal) {

@@ -26,6 +26,7 @@ final class QueuePermits {
   private static final long ASK_EVERY = MILLISECONDS.toNanos(LimitMessage.ASK_MILLIS);
   private static final long SECOND_TRY_AFTER = ASK_EVERY / 5;
   private static final long RESEND_EVERY = MILLISECONDS.toNanos(LimitMessage.RESEND_MILLIS);
+  private static final long ELECTION_MAX = MILLISECONDS.toNanos(800);
 
   /** The request that awaits its answer, and the gates that it speaks for. */
   private record Request(
@@ -153,7 +154,10 @@ final class QueuePermits {
   }
 
   void askIfDue(Network network, Topology topology, long now) {
-    long wait = request != null ? RESEND_EVERY : hasNews ? 0 : Math.min(pause, askedAt - hurriedAt);
+    long wait =
+        request != null
+            ? resendGap(request, now)
+            : hasNews ? 0 : Math.min(pause, askedAt - hurriedAt);
     if (now - askedAt < wait) {
       return;
     }
@@ -183,6 +187,11 @@ final class QueuePermits {
           (knowsLeader ? List.of(issuer) : shard.replicas())
               .forEach(node -> network.send(node, wanted));
         });
+  }
+
+  /** The issuer's successor comes within an election, and nothing tells a dispatcher when. */
+  private static long resendGap(Request unanswered, long now) {
+    return now - unanswered.madeAt() < ELECTION_MAX ? ASK_EVERY : RESEND_EVERY;
   }
 
   void receive(int from, PermitsGranted granted, long now) {

@@ -4,6 +4,7 @@ import io.tidewater.consensus.state.HardState;
 import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.wal.GroupStore;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class Election {
     final long nonce;
     final Set<Integer> granted = new HashSet<>();
     final Set<Integer> voided = new HashSet<>();
+    long lastFollowedAtMillis = Long.MIN_VALUE;
 
     Tally(long nonce) {
       this.nonce = nonce;
@@ -53,8 +55,12 @@ final class Election {
   private @Nullable Tally votes;
 
   private int leader;
+
+  /** The last leader that this replica followed, if that fell silent; else 0. */
   private int silentLeader;
+
   private boolean leaderQuiet;
+  private boolean heirCannotWin;
   private long heardMillis;
   private long jitterMillis;
   private long standAtMillis;
@@ -72,13 +78,9 @@ final class Election {
     return leader;
   }
 
-  /** The last leader that this replica followed, if that fell silent; else 0. */
-  int silentLeader() {
-    return silentLeader;
-  }
-
   void heardFrom(int node, boolean quiet) {
     silentLeader = 0;
+    heirCannotWin = false;
     stopCanvassing();
     leader = node;
     leaderQuiet = quiet;
@@ -138,10 +140,15 @@ final class Election {
       unsentBallot = null;
       waitForOutcome();
     }
-    if (hasWon(votes)) {
+    Tally won = votes;
+    if (won != null && hasWon(won)) {
       stopCanvassing();
       termsWithoutLeader = 0;
-      replica.lead();
+      int heir = heirOf(silentLeader);
+      silentLeader = 0;
+      replica.lead(
+          Math.max(won.lastFollowedAtMillis, replica.lastFollowed().atMillis()),
+          heir == host.self() ? 0 : heir);
     }
   }
 
@@ -160,7 +167,12 @@ final class Election {
                 ? !hasLiveLeader() && store.isHardStateDurable()
                 : hardState.vote() == HardState.UNCAST || hardState.vote() == from);
     RaftMessage.Vote vote =
-        new RaftMessage.Vote(store.group(), hardState.term(), request.nonce(), grant);
+        new RaftMessage.Vote(
+            store.group(),
+            hardState.term(),
+            request.nonce(),
+            grant,
+            replica.lastFollowed().agoMillis());
     if (grant && !request.preVote()) {
       replica.save(hardState.voting(hardState.term(), from));
       termsWithoutLeader++;
@@ -169,6 +181,7 @@ final class Election {
       return;
     }
     replica.send(from, vote);
+    heirCannotWin |= from == heirOf(leader) && request.last().isBefore(store.log().end());
     if (request.preVote() && preVotes != null && request.last().isBefore(store.log().end())) {
       // It cannot win, but has lost the leader too, and so will now grant what it may have refused.
       standAtMillis = Math.min(standAtMillis, host.now() + handicapMillis());
@@ -191,6 +204,9 @@ final class Election {
         && tally.nonce == vote.nonce()
         && !tally.voided.contains(from)) {
       tally.granted.add(from);
+      long agoMillis = Objects.requireNonNullElse(vote.followedAgoMillis(), 0L);
+      tally.lastFollowedAtMillis =
+          Math.max(tally.lastFollowedAtMillis, replica.lastFollowed().ofVoter(agoMillis));
     }
   }
 
@@ -234,6 +250,16 @@ final class Election {
     return tally != null && store.log().membership().hasQuorum(tally.granted::contains);
   }
 
+  /** The node that is meant to lead once this leader is lost, or 0. */
+  private int heirOf(int lost) {
+    if (lost == 0) {
+      return 0;
+    }
+    int preferred = replica.preferredLeader();
+    int heir = preferred == lost || preferred == 0 ? replica.deputy() : preferred;
+    return heir == lost ? 0 : heir;
+  }
+
   private boolean mayStand() {
     return replica.recovery().isSettled()
         && !replica.hasDiverged()
@@ -262,14 +288,13 @@ final class Election {
     return host.platform().network().isBroken(leader);
   }
 
-  /** The deputy stands first, even if it heard the leader a heartbeat later than the others. */
+  /** The heir stands first, even if it heard the leader a heartbeat later than the others. */
   private long turnMillis() {
-    int deputy = replica.deputy();
-    if (deputy == host.self()) {
+    int heir = heirOf(leader);
+    if (heir == host.self() || heirCannotWin) {
       return 0;
     }
-    boolean defers = deputy != 0 && deputy != leader;
-    return (defers ? Leader.HEARTBEAT_MILLIS : 0) + jitterMillis / FIRST_JITTER_PARTS;
+    return (heir != 0 ? Leader.HEARTBEAT_MILLIS : 0) + jitterMillis / FIRST_JITTER_PARTS;
   }
 
   /** A node that would lead badly lets the others try first. */

@@ -212,6 +212,9 @@ final class Follower {
     leader = from;
     round = Math.max(round, leaderRound);
     stamp = Math.max(stamp, leaderStamp);
+    if (leaderStamp > 0) {
+      replica.lastFollowed().renew();
+    }
     replica.election().heardFrom(from, quiet);
     return replica.recovery().isSettled() && !contradicted && !hasDiverged();
   }

@@ -69,6 +69,7 @@ final class Handover {
       if (host.now() - startedMillis >= GIVE_UP_MILLIS || !leadership.isCurrent(successor)) {
         successor = null;
         retryAtMillis = host.now() + RETRY_MILLIS;
+        leadership.takeOffice();
       }
       replica.markDirty();
       return;
@@ -80,6 +81,9 @@ final class Handover {
     watchRoom(own);
     if (host.now() >= retryAtMillis && replica.store().commit() >= leadership.firstIndex()) {
       consider(own);
+      if (successor == null) {
+        leadership.takeOffice();
+      }
     }
   }
 
@@ -125,6 +129,10 @@ final class Handover {
       start("its disk keeps stalling", peer -> stallsLess(peer, own));
     } else if (mayChoose && host.now() >= preferred.trustedAtMillis) {
       start("that node is preferred", peer -> peer.node() == preferred.node);
+    } else if (mayChoose && isHeirsTurn()) {
+      start(
+          "that node is next in line",
+          peer -> peer.node() == leadership.caretakerFor() && isFit(peer, own));
     } else if (mayChoose && isDeputysTurn()) {
       start("that node is the deputy", peer -> peer.node() == deputy.node && isFit(peer, own));
     }
@@ -143,21 +151,18 @@ final class Handover {
         });
   }
 
-  /**
-   * Straight after the election a handover costs least: this node has yet to take up the group's
-   * work, and to be swamped by it.
-   */
+  /** Unless the preferred leader is back already, and so will soon have the group anyway. */
+  private boolean isHeirsTurn() {
+    Progress peer = leadership.peer(preferred.node);
+    return leadership.isCaretaker()
+        && (peer == null || peer.node() == leadership.caretakerFor() || !peer.hasAnswered());
+  }
+
   private boolean isDeputysTurn() {
     Progress peer = leadership.peer(preferred.node);
-    if (peer == null) {
-      return false;
-    }
-    boolean isJustLost =
-        replica.election().silentLeader() == preferred.node
-            && !peer.hasAnswered()
-            && peer.silentMillis() < STEADY_MILLIS;
-    return isJustLost
-        || (host.now() >= deputy.trustedAtMillis && peer.silentMillis() >= AWAY_MILLIS);
+    return peer != null
+        && host.now() >= deputy.trustedAtMillis
+        && peer.silentMillis() >= AWAY_MILLIS;
   }
 
   private void start(String reason, Predicate<Progress> suitable) {

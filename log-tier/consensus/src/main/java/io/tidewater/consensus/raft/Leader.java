@@ -41,6 +41,7 @@ final class Leader {
   /** Stamps count from here, and are positive. */
   private final long originMillis;
 
+  private final long predecessorsFollowedAtMillis;
   private final Replica replica;
   private final RaftNode host;
   private final GroupStore store;
@@ -54,8 +55,11 @@ final class Leader {
   private long lastActiveIndex;
   private long activeMillis;
   private long graceUntilMillis;
+  private int caretakerFor;
 
-  Leader(Replica replica) {
+  Leader(Replica replica, long predecessorsFollowedAtMillis, int caretakerFor) {
+    this.predecessorsFollowedAtMillis = predecessorsFollowedAtMillis;
+    this.caretakerFor = caretakerFor;
     this.replica = replica;
     host = replica.host();
     store = replica.store();
@@ -97,9 +101,33 @@ final class Leader {
     return ++rounds;
   }
 
+  /**
+   * A caretaker has won only to bring the lost leader's heir up to date and hand over to it. On a
+   * thin log the heir trails as a rule. The caretaker serves nobody and makes no stamp, so the heir
+   * inherits nothing from its term but the log.
+   */
+  boolean isCaretaker() {
+    return caretakerFor != 0;
+  }
+
+  int caretakerFor() {
+    return caretakerFor;
+  }
+
+  void takeOffice() {
+    if (isCaretaker()) {
+      caretakerFor = 0;
+      replica.markDirty();
+    }
+  }
+
+  long predecessorsFollowedAtMillis() {
+    return predecessorsFollowedAtMillis;
+  }
+
   /** See {@link RaftMessage}. */
   long stamp() {
-    return host.platform().clock().monotonicMillis() - originMillis;
+    return isCaretaker() ? 0 : host.platform().clock().monotonicMillis() - originMillis;
   }
 
   /** See {@link Group#followedAtMillis}. */

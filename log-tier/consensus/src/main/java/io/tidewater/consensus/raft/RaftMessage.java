@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * flight.
  *
  * <p>A leader's {@code stamp} says when it sent the message, by a clock of its own. A follower
- * returns the latest of the term, which shows that it still followed after that time.
+ * returns the latest of the term, which shows that it still followed after that time. A caretaker's
+ * is 0, and shows nothing.
  */
 public sealed interface RaftMessage {
   int group();
@@ -76,8 +77,15 @@ public sealed interface RaftMessage {
   record VoteRequest(int group, long term, long nonce, boolean preVote, Position last)
       implements RaftMessage {}
 
+  /** For {@code followedAgoMillis} see {@link LastFollowed}. Without it, that may be just now. */
   @Tag(127)
-  record Vote(int group, long term, long nonce, boolean granted) implements RaftMessage {}
+  record Vote(
+      int group,
+      long term,
+      long nonce,
+      boolean granted,
+      @Extension(5850) @Nullable Long followedAgoMillis)
+      implements RaftMessage {}
 
   /** The leader asks this follower to stand for election at once. */
   @Tag(128)

@@ -48,6 +48,7 @@ public final class Replica implements Group {
   private final ReplicaRecovery recovery;
   private final Farewell farewell;
   private final KeptFarewells keptFarewells;
+  private final LastFollowed lastFollowed;
 
   private @Nullable Leader leadership;
   private List<Integer> aim = List.of();
@@ -64,6 +65,7 @@ public final class Replica implements Group {
     this.host = host;
     this.store = store;
     log = store.log();
+    lastFollowed = new LastFollowed(host.platform().clock());
     applier = new Applier(this);
     follower = new Follower(this);
     election = new Election(this);
@@ -102,6 +104,10 @@ public final class Replica implements Group {
 
   KeptFarewells keptFarewells() {
     return keptFarewells;
+  }
+
+  LastFollowed lastFollowed() {
+    return lastFollowed;
   }
 
   public void start(StateMachine machine) {
@@ -373,6 +379,9 @@ public final class Replica implements Group {
 
   void append(Entry entry) {
     store.append(entry);
+    if (entry.kind() == Entry.Kind.MEMBERSHIP) {
+      lastFollowed.renew();
+    }
     host.wal().appended(entry.data().length);
     markDirty();
   }
@@ -385,13 +394,16 @@ public final class Replica implements Group {
     }
   }
 
-  void lead() {
+  void lead(long predecessorsFollowedAtMillis, int caretakerFor) {
     LOG.info("Node {} leads group {} in term {}", host.self(), store.group(), term());
-    leadership = new Leader(this);
+    leadership = new Leader(this, predecessorsFollowedAtMillis, caretakerFor);
   }
 
   void stepDown() {
     if (leadership != null) {
+      if (!leadership.isCaretaker()) {
+        lastFollowed.renew();
+      }
       leadership = null;
       store.forget(store.applied(), 0);
     }
@@ -404,7 +416,11 @@ public final class Replica implements Group {
 
   /** The term in which the machine may act as leader, or 0. */
   long servingTerm() {
-    return leadership != null && store.applied() >= leadership.firstIndex() ? term() : 0;
+    return leadership != null
+            && !leadership.isCaretaker()
+            && store.applied() >= leadership.firstIndex()
+        ? term()
+        : 0;
   }
 
   List<Integer> aim() {
@@ -480,6 +496,7 @@ public final class Replica implements Group {
 
   private void startFrom(Checkpoint checkpoint) {
     store.startFrom(checkpoint);
+    lastFollowed.renew();
     follower.logReplaced();
     observeTerm(log.end().term());
     host.wal().release();
@@ -569,6 +586,11 @@ public final class Replica implements Group {
   @Override
   public long followedAtMillis() {
     return leadership == null ? NEVER : leadership.followedAtMillis();
+  }
+
+  @Override
+  public long predecessorsFollowedAtMillis() {
+    return Objects.requireNonNull(leadership).predecessorsFollowedAtMillis();
   }
 
   @Override

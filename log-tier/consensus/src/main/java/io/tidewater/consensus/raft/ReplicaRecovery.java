@@ -301,6 +301,7 @@ final class ReplicaRecovery {
     boolean lacksEntries = !isIntact() && store.log().end().isBefore(floor);
     replica.save(store.hardState().settling(vote, floor, lacksEntries));
     settledSinceStart = true;
+    replica.lastFollowed().renew();
     host.runs().tookPart();
     asking = false;
     sinceMillis = host.now();

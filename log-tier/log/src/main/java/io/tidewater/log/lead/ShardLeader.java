@@ -123,6 +123,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   private final Group group;
+  private final long predecessorsFollowedAtMillis;
   private final ShardStore store;
   private final StoreReads reads;
   private final Proposals proposals;
@@ -193,6 +194,7 @@ public final class ShardLeader implements Issuer.Host {
     this.predecessors = predecessors;
     this.shard = shard;
     this.group = group;
+    predecessorsFollowedAtMillis = group.predecessorsFollowedAtMillis();
     this.store = store;
     this.policies = policies;
     term = group.term();
@@ -385,6 +387,11 @@ public final class ShardLeader implements Issuer.Host {
   /** See {@link Group#followedAtMillis}. */
   public long followedAtMillis() {
     return group.followedAtMillis();
+  }
+
+  /** See {@link Group#predecessorsFollowedAtMillis}. */
+  public long predecessorsFollowedAtMillis() {
+    return predecessorsFollowedAtMillis;
   }
 
   public void receive(Link client, ShardRequest request) {

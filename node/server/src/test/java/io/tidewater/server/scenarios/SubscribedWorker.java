@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A worker that checks no job before it starts it. It stays subscribed with its one slot filled: a newcomer would wait for a cut-off node's start leases to end, and so could not show whether they end in time.
+ * A worker that checks no job before it starts it. It stays subscribed with its one slot filled: a
+ * newcomer would wait for a cut-off node's start leases to end, and so could not show whether they
+ * end in time.
  */
 public final class SubscribedWorker {
   private static final long WAIT_MILLIS = 50;
@@ -39,9 +41,24 @@ public final class SubscribedWorker {
     return List.copyOf(delivered);
   }
 
+  public void leave() {
+    connection.send(new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 0, 0, List.of()));
+  }
+
   private void offer(int freeSlots) {
     connection.send(
-        new WorkerRequest.Subscribe(1, SmallCluster.QUEUE, List.of(), 1, 0, List.of(), null, null, null, new WorkerRequest.LongJobs(Map.of("elsewhere", 1), 1 - freeSlots), null));
+        new WorkerRequest.Subscribe(
+            1,
+            SmallCluster.QUEUE,
+            List.of(),
+            1,
+            0,
+            List.of(),
+            null,
+            null,
+            null,
+            new WorkerRequest.LongJobs(Map.of("elsewhere", 1), 1 - freeSlots),
+            null));
     cluster.world.runFor(WAIT_MILLIS);
   }
 }

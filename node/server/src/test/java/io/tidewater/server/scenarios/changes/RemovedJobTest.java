@@ -200,9 +200,7 @@ class RemovedJobTest {
 
   @Test
   void norOnceTheNextLeaderHasGivenItsIdAway() {
-    IntStream.rangeClosed(4, 5).forEach(cluster::start);
-    cluster.world.runFor(30_000);
-    dispatcher = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1).getFirst();
+    growToFiveNodes();
     String id = idIn(shard -> !shard.replicas().contains(dispatcher));
     Request cancel = bufferAndPrepare(Removal.CANCEL, id);
     cluster.hosts.forEach(host -> cluster.world.network().cut(host.id(), dispatcher));
@@ -284,10 +282,8 @@ class RemovedJobTest {
 
   @Test
   void norIfItsShardLosesItsLeaderJustAfterGivingUpOnTheDispatcher() {
-    IntStream.rangeClosed(4, 5).forEach(cluster::start);
-    cluster.world.runFor(30_000);
+    growToFiveNodes();
     List<Integer> ranked = cluster.node(1).topology().dispatchersOf(SmallCluster.QUEUE, 1);
-    dispatcher = ranked.getFirst();
     String id =
         idIn(shard ->
             !shard.replicas().contains(dispatcher) && shard.preferredLeader() != ranked.get(1));
@@ -306,6 +302,13 @@ class RemovedJobTest {
     cluster.cancel(SmallCluster.QUEUE, id);
 
     assertNoJobAt(dispatcher);
+  }
+
+  private void growToFiveNodes() {
+    worker.leave();
+    IntStream.rangeClosed(4, 5).forEach(cluster::start);
+    cluster.world.runFor(27_000);
+    settle();
   }
 
   private void silenceDispatcher() {
