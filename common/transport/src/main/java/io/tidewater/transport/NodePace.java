@@ -10,19 +10,34 @@ import org.jspecify.annotations.Nullable;
  * A node's beat: a share of the time that its clients take to come back, to it or to another node.
  * So those that wait for each answer get little or none, and the others hardly notice it.
  *
+ * <p>Most of a node's CPU is paid for each beat, however few jobs it holds. So the beat grows while
+ * the thread is late for it, which every other step of a request then is too. See
+ * journal/beat-by-need.md.
+ *
  * <p>Beats are powers of two on the wall clock. A cluster's nodes thus keep step, and what they
  * send each other arrives together. A clock that is wrong costs only that.
  */
 public final class NodePace implements Pace {
   private static final long PERIOD_NANOS = 1 << 27;
   private static final long BEAT_NANOS_MIN = 1 << 19;
-  private static final long BEAT_NANOS_MAX = 1 << 22;
+  private static final long BEAT_NANOS_LIGHT = 1 << 21;
+  private static final long BEAT_NANOS_USUAL = 1 << 22;
+  private static final long BEAT_NANOS_MAX = 1 << 24;
   private static final long HARMLESS_NANOS_MAX = 1 << 23;
 
-  /** With fewer clients, or fewer reads, a beat would gather next to nothing. */
-  private static final int CLIENTS_MIN = 12;
+  /** With fewer reads a beat would gather next to nothing. */
+  private static final double LIGHT_READS_PER_SECOND = 250;
 
-  private static final double READS_PER_SECOND_MIN = 500;
+  private static final double USUAL_READS_PER_SECOND = 500;
+
+  /** Fewer clients, if they come back too soon for a light load's beat, wait for each answer. */
+  private static final int CROWD_CLIENTS_MIN = 12;
+
+  /** An enqueue waits for a thread some eight times, and on average for half a beat. */
+  private static final int BEAT_PER_LATENESS = 16;
+
+  /** The beats over which lateness is averaged, so that a single pause counts for little. */
+  private static final int LATENESS_MEMORY = 256;
 
   /** So many get the shortest beat, whoever sends them. */
   private static final double BUSY_READS_PER_SECOND = 8_000;
@@ -39,6 +54,7 @@ public final class NodePace implements Pace {
   private int clients;
   private int reads;
   private double roundTrips;
+  private double lateNanos;
 
   /**
    * At least {@code beatsPerVisit} beats pass between two reads from the average client, unless the
@@ -54,7 +70,7 @@ public final class NodePace implements Pace {
 
   /** For a gateway, whose requests may wait for a shard's beat as well. */
   public static NodePace ofGateway(int beatsPerVisit) {
-    return new NodePace(beatsPerVisit, BEAT_NANOS_MAX / 2, () -> 0, NodePace::wallNanos);
+    return new NodePace(beatsPerVisit, BEAT_NANOS_LIGHT, () -> 0, NodePace::wallNanos);
   }
 
   private static long wallNanos() {
@@ -83,6 +99,11 @@ public final class NodePace implements Pace {
   }
 
   @Override
+  public void cameLate(long nanos) {
+    lateNanos += (Math.min(nanos, BEAT_NANOS_USUAL) - lateNanos) / LATENESS_MEMORY;
+  }
+
+  @Override
   public long nextBeat(long startNanos, int events, long nowNanos) {
     if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
       beatNanos = beatAfter(nowNanos - periodStartNanos);
@@ -101,13 +122,23 @@ public final class NodePace implements Pace {
 
   private long beatAfter(long elapsedNanos) {
     double readsPerSecond = reads * 1e9 / elapsedNanos;
-    boolean isCrowd = clients >= CLIENTS_MIN && readsPerSecond >= READS_PER_SECOND_MIN;
-    long ofVisit = isCrowd ? (long) (elapsedNanos * clients / roundTrips / beatsPerVisit) : 0;
+    long ofVisit = (long) (elapsedNanos * clients / Math.max(1, roundTrips) / beatsPerVisit);
+    boolean isBorne = clients >= CROWD_CLIENTS_MIN || ofVisit >= BEAT_NANOS_LIGHT;
+    long ofClients = isBorne ? Math.min(ofVisit, worthwhileNanos(readsPerSecond)) : 0;
     long harmless = reads == 0 ? 0 : Math.min(harmlessNanos.getAsLong(), HARMLESS_NANOS_MAX);
-    long nanos = Math.max(Math.min(ofVisit, beatNanosMax), harmless);
+    long nanos = Math.max(ofClients, harmless);
     if (nanos >= BEAT_NANOS_MIN) {
       return Long.highestOneBit(nanos);
     }
     return readsPerSecond >= BUSY_READS_PER_SECOND ? BEAT_NANOS_MIN : 0;
+  }
+
+  private long worthwhileNanos(double readsPerSecond) {
+    if (readsPerSecond < LIGHT_READS_PER_SECOND) {
+      return 0;
+    }
+    long ofLoad = readsPerSecond < USUAL_READS_PER_SECOND ? BEAT_NANOS_LIGHT : BEAT_NANOS_USUAL;
+    long ofShortage = (long) (BEAT_PER_LATENESS * lateNanos);
+    return Math.min(Math.max(ofLoad, ofShortage), beatNanosMax);
   }
 }

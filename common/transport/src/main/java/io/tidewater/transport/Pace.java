@@ -14,6 +14,9 @@ public interface Pace {
   /** Counts a read of messages from a client. Null stands for a request over HTTP. */
   default void heard(Visitor client, @Nullable Message latest) {}
 
+  /** Counts a beat for which the thread came so much too late, or 0. */
+  default void cameLate(long nanos) {}
+
   /** Follows each look at the sockets, and returns when the next is due. */
   long nextBeat(long startNanos, int events, long nowNanos);
 }

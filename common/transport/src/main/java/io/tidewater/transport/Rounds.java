@@ -135,6 +135,9 @@ final class Rounds implements IoHandler {
   private int readAll(long waitNanos) {
     boolean wasBeat = pace.beatNanos() > 0;
     long startNanos = System.nanoTime();
+    if (wasBeat) {
+      pace.cameLate(Math.max(0, startNanos - nextBeatNanos - 2 * ROUNDING_NANOS));
+    }
     int events = read(all, waitNanos);
     nextBeatNanos = pace.nextBeat(startNanos, events, System.nanoTime());
     if (wasBeat) {

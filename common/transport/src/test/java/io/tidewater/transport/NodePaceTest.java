@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,8 @@ final class NodePaceTest {
     "a few who each wait for an answer, 8, 6000, 0",
     "many who each wait for an answer, 64, 40000, 524288",
     "a crowd that is nearly idle, 300, 200, 0",
+    "a few with a light load, 8, 400, 2097152",
+    "a crowd with a light load, 300, 350, 2097152",
     "a thin crowd, 300, 1600, 4194304",
     "a busy crowd, 300, 15000, 2097152"
   })
@@ -36,6 +39,25 @@ final class NodePaceTest {
 
     now += 10 * SECOND;
     assertThat(pace.nextBeat(now, 0, now)).as("once they have gone").isEqualTo(now);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "prompt but for one long pause, 3000, 100, 4194304",
+    "short of CPU, 3000, 700, 8388608",
+    "starved, 3000, 5000, 16777216",
+    "starved and with clients that come back soon, 60, 5000, 4194304"
+  })
+  void theBeatGrowsWhileTheThreadIsLateForIt(String when, int clients, int lateMicros, long beat) {
+    var pace = new NodePace(6, () -> 0, () -> now);
+    IntStream.range(0, 1_000).forEach(i -> pace.cameLate(lateMicros * 1_000L));
+    pace.cameLate(SECOND);
+    play(pace, clients, 2_000);
+    assertThat(pace.beatNanos()).isEqualTo(beat);
+
+    IntStream.range(0, 1_000).forEach(i -> pace.cameLate(0));
+    play(pace, clients, 2_000);
+    assertThat(pace.beatNanos()).as("once it has CPU again").isEqualTo(1 << 22);
   }
 
   @Test

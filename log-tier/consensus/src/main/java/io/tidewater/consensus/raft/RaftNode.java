@@ -69,11 +69,10 @@ public final class RaftNode {
   public void tick() {
     time.tick();
     wal.tick();
-    sharedSync.endWait();
   }
 
   public void flush() {
-    if (!sharedSync.isWaiting()) {
+    if (!sharedSync.waitsOn()) {
       wal.flush();
     }
     runs.flush();

@@ -8,32 +8,48 @@ import io.tidewater.platform.Platform;
  * followers, and no commit is later for it.
  */
 final class SharedSync {
+  private static final int BEATS_REMEMBERED = 4;
+
   private final Platform platform;
   private long followedAtNanos;
-  private boolean waiting;
+  private long waitEndsAtNanos;
 
   SharedSync(Platform platform) {
     this.platform = platform;
-    followedAtNanos = platform.clock().monotonicNanos() - Integer.MAX_VALUE;
+    waitEndsAtNanos = now();
+    followedAtNanos = now() - Integer.MAX_VALUE;
   }
 
-  /** They wait only if other leaders' entries came about a beat ago, and so are due again. */
+  /**
+   * They wait only if other leaders' entries came in the last few beats, but not yet in this one.
+   * Half a beat later they give up, as a leader with a light load has no entry for some beats.
+   */
   void proposedToIdleLog() {
     long beat = platform.background().beatNanos();
-    long sinceNanos = platform.clock().monotonicNanos() - followedAtNanos;
-    waiting = sinceNanos > beat * 3 / 4 && sinceNanos < beat * 3 / 2;
+    long sinceNanos = now() - followedAtNanos;
+    boolean isEntryDue = sinceNanos > beat * 3 / 8 && sinceNanos < BEATS_REMEMBERED * beat;
+    waitEndsAtNanos = now() + (isEntryDue ? beat / 2 : 0);
   }
 
   void followed() {
-    followedAtNanos = platform.clock().monotonicNanos();
+    followedAtNanos = now();
     endWait();
   }
 
   void endWait() {
-    waiting = false;
+    waitEndsAtNanos = now();
   }
 
-  boolean isWaiting() {
-    return waiting;
+  /** Only within a flush. If they wait on, it asks for another flush by the end of that. */
+  boolean waitsOn() {
+    long leftNanos = waitEndsAtNanos - now();
+    if (leftNanos > 0) {
+      platform.background().flushWithin(leftNanos);
+    }
+    return leftNanos > 0;
+  }
+
+  private long now() {
+    return platform.clock().monotonicNanos();
   }
 }
