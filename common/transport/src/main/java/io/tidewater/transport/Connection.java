@@ -53,8 +53,8 @@ public final class Connection implements Line {
     this.opening = opening;
     this.receiver = receiver;
     frameBytesMax = settings.frameBytesMax();
-    outbound = new Outbound(settings.codec());
     keepalive = new Keepalive(this, home, settings);
+    outbound = new Outbound(settings.codec(), keepalive);
   }
 
   @Override
@@ -356,8 +356,8 @@ public final class Connection implements Line {
     try {
       if (ended && receiver != null) {
         outbound.discard();
-      } else if (open && outbound.writeTo(Objects.requireNonNull(channel))) {
-        keepalive.wrote();
+      } else if (open) {
+        outbound.writeTo(Objects.requireNonNull(channel));
       }
     } catch (IOException e) {
       end(TransportException.of(e));

@@ -3,6 +3,8 @@ package io.tidewater.transport;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Request;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.protocol.wire.Varints;
 import io.tidewater.transport.TransportException.Kind;
@@ -38,6 +40,14 @@ final class Frames {
       return REQUEST;
     }
     return message.isAdvisory() ? ADVISORY : MESSAGE;
+  }
+
+  /**
+   * Whether its receiver owes a sign of life. These two end an exchange, and for a client that
+   * sends little a beat would follow each, with a packet to acknowledge that.
+   */
+  static boolean wantsBeat(Message message) {
+    return !(message instanceof ShardReply.Enqueued || message instanceof WorkerReply.Settled);
   }
 
   static boolean holdsMessage(byte kind) {

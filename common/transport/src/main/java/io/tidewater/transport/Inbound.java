@@ -150,7 +150,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
   private void read(ByteBuf body) throws TransportException {
     int bytes = Frames.HEADER_BYTES + body.readableBytes();
     byte kind = body.readByte();
-    keepalive.frameComplete(kind != Frames.BEAT);
+    keepalive.frameComplete();
     if (Frames.holdsMessage(kind) && connection.isOpen()) {
       int start = body.readerIndex();
       if (connection.onlyEnqueues()
@@ -161,6 +161,9 @@ final class Inbound extends ChannelInboundHandlerAdapter {
       }
       try {
         Message message = codec.read(body);
+        if (Frames.wantsBeat(message)) {
+          keepalive.oweBeat();
+        }
         batch = batch == null ? new ArrayList<>(2) : batch;
         batch.add(message);
         batchBytes += bytes;
@@ -168,6 +171,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
         decline(kind, body.readerIndex(start), String.valueOf(e.getMessage()));
       }
     } else if (kind == Frames.HANDSHAKE) {
+      keepalive.oweBeat();
       deliver();
       connection.shake(Frames.HANDSHAKES.readPrefix(body));
     } else if (kind != Frames.BEAT) {
@@ -178,7 +182,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
   }
 
   private void decline(byte kind, ByteBuf message, String reason) throws TransportException {
-
+    keepalive.oweBeat();
     // A sender that does not read its refusals must not fill our memory with them.
     if (kind == Frames.REQUEST && connection.unsentBytes() < connection.frameBytesMax()) {
       long unusedTag = Varints.read(message);

@@ -5,7 +5,8 @@ import io.tidewater.transport.TransportException.Kind;
 /**
  * Notices a silent peer without pings. A side that has read something, or has stopped reading,
  * sends a beat unless it has something else to say. So whoever sends hears back, even from behind a
- * full socket, and an idle connection has no traffic and no timer.
+ * full socket, and an idle connection has no traffic and no timer. {@link Frames#wantsBeat} has the
+ * exceptions.
  *
  * <p>It counts ticks rather than elapsed time, so a pause of this process blames nobody else.
  */
@@ -42,11 +43,13 @@ final class Keepalive {
     whileUnanswered = check;
   }
 
-  void wrote() {
+  void wrote(boolean wantsBeat) {
     owesBeat = false;
     wroteThisTick = true;
-    silentTicks = Math.max(silentTicks, 0);
-    arm();
+    if (wantsBeat) {
+      silentTicks = Math.max(silentTicks, 0);
+      arm();
+    }
   }
 
   void heard() {
@@ -55,16 +58,16 @@ final class Keepalive {
 
   void frameIncomplete() {
     frameTicks = Math.max(frameTicks, 0);
-    owesBeat = true;
-    arm();
+    oweBeat();
   }
 
-  void frameComplete(boolean wantsBeat) {
+  void frameComplete() {
     frameTicks = NOT_COUNTING;
-    if (wantsBeat) {
-      owesBeat = true;
-      arm();
-    }
+  }
+
+  void oweBeat() {
+    owesBeat = true;
+    arm();
   }
 
   void setPaused(boolean paused) {

@@ -43,6 +43,7 @@ final class Outbound {
   }
 
   private final Codec<Message> codec;
+  private final Keepalive keepalive;
 
   /** A stack that any thread pushes on. The I/O thread turns it over into {@link #oldest}. */
   private volatile @Nullable Queued newest;
@@ -53,7 +54,8 @@ final class Outbound {
   /** Only the I/O thread changes it. */
   private volatile long unsentBytes;
 
-  Outbound(Codec<Message> codec) {
+  Outbound(Codec<Message> codec, Keepalive keepalive) {
+    this.keepalive = keepalive;
     this.codec = codec;
   }
 
@@ -73,11 +75,10 @@ final class Outbound {
     return unsentBytes;
   }
 
-  /** Returns whether there was anything to write. */
-  boolean writeTo(Channel channel) throws IOException {
+  void writeTo(Channel channel) throws IOException {
     oldest = takeAll();
     if (oldest == null) {
-      return false;
+      return;
     }
     try {
       while (oldest != null) {
@@ -88,7 +89,6 @@ final class Outbound {
       oldest = null;
       Scratch.WRITES.shrink();
     }
-    return true;
   }
 
   /** Writes whole frames behind all that was written before, and releases the buffer. */
@@ -116,6 +116,7 @@ final class Outbound {
       int start = Frames.begin(out, Frames.kindOf(rest.message));
       codec.write(out, rest.message);
       Frames.end(out, start);
+      keepalive.wrote(Frames.wantsBeat(rest.message));
     }
     if (socket != null && unsentBytes == 0 && socket.isOpen()) {
       out.skipBytes(

@@ -419,6 +419,17 @@ final class TransportTest {
   }
 
   @Test
+  void anAnswerToAnEnqueueAwaitsNoSignOfLife() throws Exception {
+    listen(PLAIN);
+    try (Socket mute = greet()) {
+      Connection accepted = server.opened.get();
+      accepted.send(new ShardReply.Enqueued(1, List.of()));
+      assertThat(server.closed).failsWithin(PLAIN.silenceMillis() + 1_000, TimeUnit.MILLISECONDS);
+      assertThat(accepted.isOpen() && mute.isConnected()).isTrue();
+    }
+  }
+
+  @Test
   void aSilentPeerIsNoticedAndEveryMessageIsReleased() throws Exception {
     try (ServerSocket mute = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = mute.getLocalPort();
