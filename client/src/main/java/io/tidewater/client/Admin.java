@@ -249,10 +249,11 @@ public final class Admin {
   /**
    * Sets cluster time to the machines' clocks, after those were stepped. If that moves it forward,
    * every delay, retry and expiry that is under way ends sooner by as much. A move back is refused
-   * as {@code jobs_unfinished} while any job is due or running.
+   * as {@code jobs_unfinished} while any job is due or running, and otherwise closes the cluster
+   * for a few seconds.
    */
   public void acceptClocks() {
-    engine.await(async::acceptClocks);
+    ClockStep.take(engine, this);
   }
 
   /** Keeps the cluster's format from raising itself, so that an upgrade can be rolled back. */

@@ -294,25 +294,8 @@ public final class AsyncAdmin {
     return change(id -> new ControlRequest.AcceptRisk(id, shard));
   }
 
-  public CompletableFuture<Long> acceptClocks() {
-    return stats(true)
-        .thenCompose(stats ->
-            mayHideJobs(stats.clockGapMillis(), stats)
-                ? CompletableFuture.failedFuture(
-                    new TidewaterException.NotDone(
-                        "jobs_unfinished",
-                        "cluster time is not set back while jobs are due or running, or cannot all"
-                            + " be counted, as they would be dated in the future; stop the"
-                            + " producers, and let those jobs finish"))
-                : change(ControlRequest.AcceptClocks::new));
-  }
-
-  /** Due jobs would be dated in the future. Counts that are incomplete may hide some. */
-  static boolean mayHideJobs(long gapMillis, ClusterStats stats) {
-    return gapMillis < 0
-        && (!stats.shardsMissing().isEmpty()
-            || Boolean.TRUE.equals(stats.countsLag())
-            || stats.logTypes().stream().anyMatch(type -> type.unfinished() > type.delayed()));
+  CompletableFuture<Long> stepClocks() {
+    return change(ControlRequest.AcceptClocks::new);
   }
 
   public CompletableFuture<PolicyState> holdFormat() {

@@ -39,7 +39,7 @@ final class BackedUpLines implements Closeable {
   /** The cluster as it is now. */
   interface Source {
     /** Those of the jobs that are still there, as they stand. */
-    List<JobView> readAgain(List<JobKey> keys);
+    List<JobView> readAgain(List<JobKey> keys) throws IOException;
 
     /** Gives the jobs that carry on for these, and that have not been read before. */
     void readSuccessors(Departures gone, Backups.PartVisitor visitor) throws IOException;
@@ -194,7 +194,7 @@ final class BackedUpLines implements Closeable {
    * Returns those that it removes.
    */
   private static List<JobView> removeGone(
-      Map<JobKey, JobView> kept, List<JobView> jobs, Source source) {
+      Map<JobKey, JobView> kept, List<JobView> jobs, Source source) throws IOException {
     Map<JobKey, JobView> inLine = new LinkedHashMap<>();
     jobs.forEach(view -> inLine.put(view.key(), view));
     List<JobView> gone = new ArrayList<>();

@@ -39,8 +39,7 @@ public final class Backups {
    * @param damaged jobs that were left out, as their only copy cannot be read
    * @param uncheckedKeys the first order keys whose jobs kept moving, so that it may lack one that
    *     lay between two that it has
-   * @param mayLackEnds it has batches, and stood still for so long that it may lack their parts'
-   *     ends
+   * @param mayLackEnds it stood still for so long that it may lack parts' ends, or follow-ups
    */
   public record Summary(long jobs, long damaged, List<String> uncheckedKeys, boolean mayLackEnds) {
     /** What is wrong with the backup, which can be restored all the same. Mostly nothing. */
@@ -58,7 +57,8 @@ public final class Backups {
                     : ", and perhaps more"));
       }
       if (mayLackEnds) {
-        flaws.add("it stood still for ten minutes, so its batches may await parts that have ended");
+        flaws.add(
+            "it stood still for ten minutes, so its batches may await parts that have ended, and its chains lack steps");
       }
       return flaws;
     }

@@ -7,6 +7,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.message.ShardReply.EndsHeld;
 import io.tidewater.protocol.message.ShardRequest.HoldEnds;
 import java.io.Closeable;
 import java.io.IOException;
@@ -48,8 +49,9 @@ final class Export implements BackedUpLines.Source, Closeable {
 
   private final long name = new SecureRandom().nextLong();
   private long heldAtNanos;
+  private boolean isHolding;
   private boolean holdHasLapsed;
-  private boolean awaitsParts;
+  private BackedUpChains chains;
 
   /** The folder is for temporary files. */
   Export(Engine engine, Admin admin, OutputStream out, Path folder, LongConsumer progress) {
@@ -61,42 +63,52 @@ final class Export implements BackedUpLines.Source, Closeable {
     lines = new BackedUpLines(folder);
     copied = new FiledSet(folder);
     copiedTicks = new FiledSet(folder);
+    chains = new BackedUpChains(List.of(), folder);
   }
 
   Backups.Summary run() throws IOException {
     var ticks = new PendingTicks(engine, copiedTicks);
     laterJobs = ticks.begin();
-    holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ false);
+    List<EndsHeld> holds = holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ false);
+    chains = new BackedUpChains(holds, folder);
     forEachPage(
         Operation.EXPORT,
         "",
         page -> {
-          if (System.nanoTime() - heldAtNanos > RENEWAL_NANOS) {
-            holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ true);
-          }
-          awaitsParts |= page.stream().anyMatch(view -> view.job().batch() != null);
           ticks.noteCopied(page, Long.MAX_VALUE);
           noteCopied(page);
           lines.add(page.stream().filter(JobView::isInLine).toList());
           write(page.stream().filter(view -> !view.isInLine()).toList());
         });
-    holdEnds(0, /* renews= */ true);
+    chains.close();
+    // A step that has left its line since it was read is taken out, and its follow-ups put in.
+    chains = new BackedUpChains(holds, folder);
     List<String> uncheckedKeys = lines.drain(this, this::write);
+    if (chains.hasCompletedSteps()) {
+      forEachPage(
+          Operation.EXPORT,
+          laterJobs,
+          page -> write(page.stream().filter(chains::isLateFollowUp).toList()));
+    }
     if (ticks.hasSchedules()) {
       long now = admin.stats(false).timeMillis();
       ticks.forEachOwed(now, this::write);
       forEachPage(Operation.EXPORT, laterJobs, page -> write(ticks.noteCopied(page, now)));
     }
+    holdEnds(0, /* renews= */ true);
     // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
     forEachPage(Operation.EXPORT_FINISHED, "", this::write);
     BackupFile.write(out, new BackupFile.End(records));
-    return new Backups.Summary(jobs, damaged, uncheckedKeys, awaitsParts && holdHasLapsed);
+    return new Backups.Summary(jobs, damaged, uncheckedKeys, holdHasLapsed);
   }
 
-  private void holdEnds(long millis, boolean renews) {
+  private List<EndsHeld> holdEnds(long millis, boolean renews) {
+    isHolding = millis > 0;
     heldAtNanos = System.nanoTime();
-    holdHasLapsed |=
-        !engine.await(() -> engine.call(core -> core.holdEnds(0, name, millis, renews)));
+    List<EndsHeld> holds =
+        engine.await(() -> engine.call(core -> core.holdEnds(0, name, millis, renews)));
+    holdHasLapsed |= holds.stream().anyMatch(EndsHeld::hasLapsed);
+    return holds;
   }
 
   private void noteCopied(List<JobView> page) throws IOException {
@@ -167,13 +179,16 @@ final class Export implements BackedUpLines.Source, Closeable {
       throws IOException {
     for (String cursor = from; cursor != null; ) {
       JobPage page = read(new Sweep(operation, Selections.all(), false), cursor);
-      visitor.visit(page.jobs());
+      visitor.visit(chains.choose(page.jobs()));
       damaged += page.skipped();
       cursor = page.cursor();
     }
   }
 
   private JobPage read(Sweep sweep, String cursor) {
+    if (isHolding && System.nanoTime() - heldAtNanos > RENEWAL_NANOS) {
+      holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ true);
+    }
     return engine.await(() -> engine.call(core -> core.sweep(sweep, JOBS_PER_PART, cursor)));
   }
 
@@ -187,13 +202,13 @@ final class Export implements BackedUpLines.Source, Closeable {
   }
 
   @Override
-  public List<JobView> readAgain(List<JobKey> keys) {
+  public List<JobView> readAgain(List<JobKey> keys) throws IOException {
     Sweep sweep =
         new Sweep(Operation.EXPORT, new Selection("", "", 0, Long.MAX_VALUE, keys), false);
     List<JobView> jobs = new ArrayList<>();
     for (String cursor = ""; cursor != null; ) {
       JobPage page = read(sweep, cursor);
-      jobs.addAll(page.jobs());
+      jobs.addAll(chains.choose(page.jobs()));
       cursor = page.cursor();
     }
     return jobs;
@@ -204,6 +219,7 @@ final class Export implements BackedUpLines.Source, Closeable {
     try (lines;
         copiedTicks) {
       copied.close();
+      chains.close();
     }
   }
 }

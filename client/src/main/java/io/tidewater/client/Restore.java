@@ -6,7 +6,6 @@ import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.util.Map;
@@ -22,6 +21,7 @@ final class Restore implements Backups.Load {
 
   private final Engine engine;
   private final Admin admin;
+  private final Closure closure;
   private final BackupReader backup;
   private final RestoredSettings settings;
   private final Policy closureFound;
@@ -30,6 +30,7 @@ final class Restore implements Backups.Load {
   Restore(Engine engine, Admin admin, BackupReader backup, ClusterMap map) {
     this.engine = engine;
     this.admin = admin;
+    closure = new Closure(admin);
     this.backup = backup;
     if (map.clusterId() == backup.start().clusterId()) {
       throw refusal(
@@ -71,7 +72,7 @@ final class Restore implements Backups.Load {
   @Override
   public long run(LongConsumer progress) throws IOException {
     Policy closed = ClosedForRestore.policyFor(backup.name());
-    replaceClosure(closureFound.equals(closed) ? closed : closeIfEmpty(), closed);
+    closure.replace(closureFound.equals(closed) ? closed : closeIfEmpty(), closed);
     settings.setLimitsAndPolicies();
     // These come before the jobs, which need them also if the restore is abandoned.
     Map<String, Long> used = backup.start().usedQueues();
@@ -86,7 +87,7 @@ final class Restore implements Backups.Load {
     // Schedules come last, so that the time which the restore takes owes no ticks.
     settings.setSchedules();
     engine.await(() -> admin.async().recordRestore(backup.name()));
-    replaceClosure(closed, Policy.EMPTY);
+    closure.replace(closed, Policy.EMPTY);
     return jobs;
   }
 
@@ -97,34 +98,13 @@ final class Restore implements Backups.Load {
    */
   private Policy closeIfEmpty() {
     Policy unchecked = ClosedForRestore.uncheckedPolicyFor(backup.name());
-    replaceClosure(closureFound, unchecked);
+    closure.replace(closureFound, unchecked);
     TidewaterException objection =
         objectionToStart(engine.await(() -> admin.async().presentTopology()).map());
     if (objection != null) {
-      replaceClosure(unchecked, Policy.EMPTY);
+      closure.replace(unchecked, Policy.EMPTY);
       throw objection;
     }
     return unchecked;
-  }
-
-  /** It fails sooner than close or open the cluster for another restore. */
-  private void replaceClosure(Policy before, Policy after) {
-    // A resend meets its own first try. Unlike a read, the second edit waits until that is in
-    // force.
-    if (!tryReplacing(before, after) && !tryReplacing(after, after)) {
-      throw refusal("somebody else has begun, finished or abandoned a restore meanwhile");
-    }
-  }
-
-  private boolean tryReplacing(Policy before, Policy after) {
-    try {
-      admin.changePolicy(CLOSED.queue(), CLOSED.type(), PolicyChange.replacing(before, after));
-      return true;
-    } catch (TidewaterException e) {
-      if (!e.code().equals(PolicyChange.CONFLICT)) {
-        throw e;
-      }
-      return false;
-    }
   }
 }

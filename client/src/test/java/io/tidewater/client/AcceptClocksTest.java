@@ -1,6 +1,6 @@
 package io.tidewater.client;
 
-import static io.tidewater.client.AsyncAdmin.mayHideJobs;
+import static io.tidewater.client.ClockStep.mayHideJobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.ClusterStats;

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -245,11 +246,8 @@ public final class ClientCore {
         .thenApply(page -> page.count() > 0);
   }
 
-  /**
-   * Sends each shard from this hash on a {@link ShardRequest.HoldEnds}. False if one that was to
-   * renew its hold had none.
-   */
-  public CompletableFuture<Boolean> holdEnds(
+  /** Sends each shard from this hash on a {@link ShardRequest.HoldEnds}. */
+  public CompletableFuture<List<ShardReply.EndsHeld>> holdEnds(
       long firstHash, long backup, long millis, boolean renews) {
     return shardCalls
         .ask(
@@ -260,9 +258,9 @@ public final class ClientCore {
                 new ShardRequest.HoldEnds(request, shard, firstHash, backup, millis, renews))
         .thenCompose(held ->
             (held.lastHash() == Long.MAX_VALUE
-                    ? CompletableFuture.completedFuture(true)
+                    ? CompletableFuture.completedFuture(List.<ShardReply.EndsHeld>of())
                     : holdEnds(held.lastHash() + 1, backup, millis, renews))
-                .thenApply(rest -> rest && !held.hasLapsed()));
+                .thenApply(rest -> Stream.concat(Stream.of(held), rest.stream()).toList()));
   }
 
   /** With no queue, it fails as {@code ambiguous} if several have the ID. */

@@ -16,7 +16,7 @@ public final class ClosedForRestore {
   public static final String CODE = "restoring";
 
   public static final String REASON =
-      "the cluster is closed until its restore ends; if that was cut short, run it again, or run"
+      "the cluster is closed until its restore or `node accept-clocks` ends; if that was cut short, run it again, or run"
           + " `tidewater restore --abandon`";
 
   private static final String BACKUP_LABEL = "backup";

@@ -1,7 +1,9 @@
 package io.tidewater.protocol;
 
 import io.tidewater.protocol.batch.BatchFacts;
+import io.tidewater.protocol.batch.PartEnd;
 import io.tidewater.protocol.wire.Extension;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,13 @@ public record JobView(
    *     dispatcher was lost
    */
   public record End(long keptUntilMillis, @Nullable LastRun run, byte @Nullable [] result) {}
+
+  /** A part that has gone, of which only the end is of any use. */
+  public static JobView ofDebt(JobKey key, Job part, @Nullable PartEnd end) {
+    long at = part.enqueuedAtMillis();
+    Job name = new Job(part.id(), part.queue(), part.type(), at, at, Map.of(), new byte[0]);
+    return new JobView(key, name, State.REMEMBERED, 0, 0, "").with(BatchFacts.NONE.owing(end));
+  }
 
   /** A job that is {@code COMPLETED} or {@code CANCELLED}. */
   public static JobView finished(

@@ -27,6 +27,9 @@ public final class MadeId {
 
   private static final int PLACE_DIGITS = 9;
 
+  /** After the place and the lease comes the number of the job that made it. */
+  private static final int STEP_AT = BODY_AT + PLACE_DIGITS + 2 * Long.BYTES;
+
   private MadeId() {}
 
   /**
@@ -54,8 +57,9 @@ public final class MadeId {
    */
   public static String ofFollowUp(LeaseToken lease, int index, LongPredicate isServed) {
     HexFormat hex = HexFormat.of();
-    String place = hex.toHexDigits(lease.key().hash() >>> FREE_BITS, PLACE_DIGITS);
-    String body = place + hex.toHexDigits(lease.leaseId()) + "-" + index;
+    String place = hex.toHexDigits(placeOf(lease.key().hash()), PLACE_DIGITS);
+    String step = Long.toHexString(lease.key().sequence());
+    String body = place + hex.toHexDigits(lease.leaseId()) + step + "-" + index;
     for (int salt = 0; ; salt++) {
       String id = of(FOLLOW_UP, salt == 0 ? body : body + "-" + salt);
       long hash = JobKey.hashOf(id);
@@ -63,6 +67,21 @@ public final class MadeId {
         return id;
       }
     }
+  }
+
+  /** The number of the job that made this follow-up. Negative for any other ID. */
+  public static long stepOf(String id) {
+    if (id.length() <= STEP_AT || id.charAt(0) != MARK) {
+      return -1;
+    }
+    byte[] bytes = id.getBytes(UTF_8);
+    int digits = id.indexOf('-', STEP_AT) - STEP_AT;
+    return formOf(bytes) == FOLLOW_UP && digits > 0 ? digitsAt(bytes, STEP_AT, digits) : -1;
+  }
+
+  /** The bits of a hash that a job shares with its follow-ups. */
+  public static long placeOf(long hash) {
+    return hash >>> FREE_BITS;
   }
 
   /** The hash of any ID that has no order key, given that of its bytes. */

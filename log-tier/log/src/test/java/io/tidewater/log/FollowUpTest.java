@@ -64,6 +64,22 @@ class FollowUpTest {
   }
 
   @Test
+  void aRepeatWithOtherFollowUpsIsRefusedAlsoAfterAPowerCut() {
+    user.enqueue("doc", "x");
+    LeaseToken lease = user.lease("doc");
+    List<String> ids = complete(lease);
+    cluster.hosts.forEach(host -> host.powerLoss());
+    cluster.hosts.forEach(host -> host.start());
+
+    for (String[] other : new String[][] {{"a"}, {"a", "c"}, {"a", "b", "c"}}) {
+      Reply reply = cluster.ask("doc", shard -> completing(shard, lease, other));
+      assertThat(((Refusal.Rejected) reply).code()).isEqualTo("invalid");
+    }
+    assertThat(complete(lease)).isEqualTo(ids);
+    assertThat(queues()).containsExactly("a", "b");
+  }
+
+  @Test
   void aCancelledJobAndAnOutdatedRunMakeNone() {
     user.enqueue("doc", "old");
     LeaseToken old = user.lease("doc");

@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore closes its cluster until it ends, and a merge only adds dead letters. */
 @Timeout(180)
@@ -280,7 +279,6 @@ class RestoreAndMergeTest {
   }
 
   @Test
-  @ExpectedToFail(value = "merge-shows-older-result", withExceptions = AssertionError.class)
   void aMergeShowsNoRecordOfAnIdWhoseLaterJobLeftNone() throws Exception {
     try (DatedNode old = start("old");
         DatedNode live = start("live")) {

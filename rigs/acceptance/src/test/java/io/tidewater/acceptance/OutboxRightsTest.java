@@ -13,14 +13,9 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The outbox while its token's rights change. */
 class OutboxRightsTest {
-  /** Tells the bug from a failure of the test's own steps. */
-  private static final class SecondJob extends AssertionError {
-    private static final long serialVersionUID = 1;
-  }
 
   private static final String CLUSTER = TokenFile.newSecret();
   private static final String DEV = TokenFile.newSecret();
@@ -31,7 +26,6 @@ class OutboxRightsTest {
   OutboxRightsTest() throws Exception {}
 
   @Test
-  @ExpectedToFail(value = "outbox-resend-without-right", withExceptions = SecondJob.class)
   void aRowThatIsSentAgainWhileTheRightIsMissingMakesOneJob(@TempDir Path directory)
       throws Exception {
     letRelayProduce("q", directory);
@@ -59,13 +53,15 @@ class OutboxRightsTest {
       letRelayProduce("other", directory);
       Api.eventually(() -> assertThat(asRelay.get("/v1/policies/q/t").status()).isEqualTo(403));
       Program second = outbox.startRelay(cluster, access);
+      // The resent row gets its first answer, and so needs no right.
+      outbox.awaitRows(0);
+      outbox.commit("{'queue':'q','type':'later'}");
       Api.eventually(() -> assertThat(second.text()).contains("no produce right"));
       letRelayProduce("q", directory);
       outbox.awaitRows(0);
 
-      if (!api.get("/v1/waiting?queue=q").ok().get("jobs").isEmpty()) {
-        throw new SecondJob();
-      }
+      assertThat(api.get("/v1/waiting?queue=q").ok().get("jobs").findValuesAsString("type"))
+          .containsExactly("later");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidewater.protocol.batch;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,21 +11,38 @@ import org.jspecify.annotations.Nullable;
  * @param blocks In a status, a final job's first, or the one that the record exists for. In a
  *     backup, all of them
  * @param owed for a part, what its batch has yet to confirm
+ * @param keptStep it has completed with follow-ups, and stays for a backup
  */
 public record BatchFacts(
-    @Nullable BatchState state, List<PartBlock> blocks, @Nullable PartEnd owed) {
+    @Nullable BatchState state,
+    List<PartBlock> blocks,
+    @Nullable PartEnd owed,
+    @Extension(6050) @Nullable Boolean keptStep) {
   public static final BatchFacts NONE = new BatchFacts(null, List.of(), null);
+
+  public BatchFacts(@Nullable BatchState state, List<PartBlock> blocks, @Nullable PartEnd owed) {
+    this(state, blocks, owed, null);
+  }
 
   public static BatchFacts ofBlock(PartBlock block) {
     return new BatchFacts(null, List.of(block), null);
   }
 
   public BatchFacts with(@Nullable BatchState changed, List<PartBlock> held) {
-    return new BatchFacts(changed, held, owed);
+    return new BatchFacts(changed, held, owed, keptStep);
   }
 
   public BatchFacts owing(@Nullable PartEnd end) {
     return new BatchFacts(state, blocks, end);
+  }
+
+  /** It stays as a debt, which only a part has anyone to tell of. */
+  public BatchFacts asKeptStep() {
+    return new BatchFacts(state, blocks, PartEnd.COMPLETED, true);
+  }
+
+  public boolean isKeptStep() {
+    return keptStep != null;
   }
 
   public List<Long> blockRecords() {
@@ -33,7 +51,7 @@ public record BatchFacts(
 
   /** About what it takes when encoded, and no less. */
   public int bytes() {
-    int bytes = state == null ? 8 : 96 + 10 * state.blockRecords().size();
+    int bytes = state == null ? 12 : 100 + 10 * state.blockRecords().size();
     for (PartBlock block : blocks) {
       bytes += 16 + block.bits().length;
     }

@@ -70,7 +70,9 @@ public sealed interface ShardReply extends Reply {
    * The shard serves hashes up to {@code lastHash}.
    *
    * @param hasLapsed a hold that was to be renewed had run out
+   * @param belowSequence the jobs with lower numbers were saved before the hold began
    */
   @Tag(5615)
-  record EndsHeld(long requestId, long lastHash, boolean hasLapsed) implements ShardReply {}
+  record EndsHeld(long requestId, long lastHash, boolean hasLapsed, long belowSequence)
+      implements ShardReply {}
 }

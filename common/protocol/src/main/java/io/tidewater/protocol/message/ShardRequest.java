@@ -37,7 +37,8 @@ public sealed interface ShardRequest extends Request {
       long[] serials,
       List<NewJob> jobs,
       @Extension(value = 110, advisory = true) @Nullable List<Origin> origins,
-      @Extension(value = 1621, advisory = true) @Nullable Long owner)
+      @Extension(value = 1621, advisory = true) @Nullable Long owner,
+      @Extension(6051) long @Nullable [] forbidden)
       implements ShardRequest {
     public Enqueue {
       if (serials.length != jobs.size() || (origins != null && origins.size() != jobs.size())) {
@@ -58,11 +59,21 @@ public sealed interface ShardRequest extends Request {
         long[] serials,
         List<NewJob> jobs,
         @Nullable List<Origin> origins) {
-      this(requestId, shard, sender, floor, serials, jobs, origins, null);
+      this(requestId, shard, sender, floor, serials, jobs, origins, null, null);
     }
 
     public Enqueue ownedBy(long token) {
-      return new Enqueue(requestId, shard, sender, floor, serials, jobs, origins, token);
+      return new Enqueue(requestId, shard, sender, floor, serials, jobs, origins, token, null);
+    }
+
+    /**
+     * Whether the token may not enqueue the job, which has a bit in {@code forbidden}. Only an
+     * earlier answer to it can then be given.
+     */
+    public boolean isForbidden(int job) {
+      return forbidden != null
+          && job / Long.SIZE < forbidden.length
+          && (forbidden[job / Long.SIZE] >>> job & 1) != 0;
     }
 
     public Origin originOf(int job) {

@@ -52,6 +52,9 @@ final class Admission {
           Status.QUOTA_EXHAUSTED,
           "the queue's disk quota is exhausted; enqueue resumes as its jobs finish");
 
+  private static final EnqueueResult FORBIDDEN =
+      EnqueueResult.failed(Status.FORBIDDEN, "its token had no produce right for it");
+
   private static final EnqueueResult IN_DOUBT =
       EnqueueResult.failed(
           Status.UNKNOWN, "a job that may have this ID is damaged, and awaits a peer's copy");
@@ -169,9 +172,9 @@ final class Admission {
   }
 
   /** It commits with its parent's end. */
-  void addFollowUp(JobRef parent, Job job) {
+  void addFollowUp(JobRef parent, Job job, boolean isForBackup) {
     queueQuotas.admit(job);
-    proposals.addSuccessor(parent, job);
+    proposals.addFollowUp(parent, job, isForBackup);
     noteAdded(job);
   }
 
@@ -217,6 +220,9 @@ final class Admission {
         answerAfterDrops(next);
       }
       return earlier;
+    }
+    if (request.isForbidden(i)) {
+      return resends.turnedDown(request, i, FORBIDDEN);
     }
     long now = clock.wallMillis();
     String objection = objectionTo(job);

@@ -318,6 +318,7 @@ final class BatchCounts {
     BatchState state = record.facts().state();
     return state != null
         && !record.isStandIn()
+        && !record.facts().isKeptStep()
         && state.batch().handle(record.name().queue(), record.hash()).equals(batch);
   }
 }

@@ -13,6 +13,8 @@ import java.util.List;
  * Keeps parts' debts while a backup is taken. It reads shards one after another, so a part could
  * else end after its final job was read and be gone before its own shard is, and the restored job
  * would await it in vain. Only parts that were saved before are kept, so the disk need not grow.
+ * Chains' steps are kept in the same way, as their records tell the backup which follow-ups to
+ * take.
  */
 final class EndHolds {
   private final Proposals proposals;
@@ -42,15 +44,15 @@ final class EndHolds {
             .findAny()
             .orElse(null);
     long millis = Math.clamp(request.millis(), 0, ShardRequest.HoldEnds.MILLIS_MAX);
+    long below = earlier != null ? earlier.belowSequence() : proposals.nextSequence();
     if (millis == 0) {
       end(request.backup());
     } else {
-      long below = earlier != null ? earlier.belowSequence() : proposals.nextSequence();
       proposals.note(new EndsHeld(request.backup(), below, clock.wallMillis() + millis));
     }
     var reply =
         new ShardReply.EndsHeld(
-            call.id(), hashRange.served().last(), request.renews() && earlier == null);
+            call.id(), hashRange.served().last(), request.renews() && earlier == null, below);
     Runnable answer = () -> proposals.afterCommit(() -> call.reply(reply));
     if (request.renews() || !proposals.owesCompletions()) {
       answer.run();
@@ -60,14 +62,12 @@ final class EndHolds {
   }
 
   /** Whether a confirmed debt must stay, in which case it is {@link #released} later. */
-  boolean keeps(long sequence, boolean isRedriven) {
-    for (EndsHeld hold : proposals.notes().endsHeld()) {
-      if (isRedriven || sequence < hold.belowSequence()) {
-        kept.add(sequence);
-        return true;
-      }
+  boolean keeps(long sequence, long beganAt) {
+    boolean stays = proposals.notes().holdsEndsOf(beganAt);
+    if (stays) {
+      kept.add(sequence);
     }
-    return false;
+    return stays;
   }
 
   /** Some of the debts that no hold is left for. */

@@ -8,6 +8,7 @@ import io.tidewater.log.life.Run;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.resend.FollowUpDigests;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.EnqueueResult;
@@ -18,6 +19,7 @@ import io.tidewater.protocol.MadeId;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.batch.Batch;
+import io.tidewater.protocol.batch.Beginnings;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
@@ -39,6 +41,7 @@ final class FollowUps {
   private final HashRange hashRange;
   private final Supplier<ShardLeader.Listener> relay;
   private final Admission admission;
+
   private final RecordLoads loads;
   private final Clock clock;
   private final ArrayDeque<Pending> waiting = new ArrayDeque<>();
@@ -56,6 +59,7 @@ final class FollowUps {
     this.hashRange = hashRange;
     this.relay = relay;
     this.admission = admission;
+
     this.clock = clock;
     reads = new StoreReads(store);
     loads = new RecordLoads(store, proposals);
@@ -119,8 +123,14 @@ final class FollowUps {
         loads.add(this);
       } else {
         RecentOutcomes ends = proposals.recentOutcomes();
-        boolean made = ends.hasMadeFollowUps(lease);
-        reply(made, !made && ends.mayHaveForgotten(lease));
+        Integer made = proposals.notes().followUps().digestOf(lease.leaseId());
+        if (made == null) {
+          reply(false, ends.hasMadeFollowUps(lease) || ends.mayHaveForgotten(lease));
+        } else if (made == FollowUpDigests.of(request.jobs())) {
+          reply(true, false);
+        } else {
+          refuse("invalid", "this lease has already been completed, with other follow-ups");
+        }
       }
     }
 
@@ -155,10 +165,14 @@ final class FollowUps {
       List<Job> jobs = make();
       if (admit(jobs)) {
         proposals.beginChangeOf(job);
-        transitions.propose(current, record, decision);
+        boolean isKept = proposals.notes().holdsEndsOf(Beginnings.numberOf(record, job.sequence()));
+        transitions.propose(
+            current, record, decision, isKept ? job.facts().asKeptStep() : job.facts());
         transitions.keepEpitaph(job, record, decision, null, request.completion().result());
         proposals.note(RecentOutcomes.recordOfFollowUps(lease.leaseId()));
-        jobs.forEach(next -> admission.addFollowUp(job, next));
+        proposals.note(FollowUpDigests.rowOf(lease.leaseId(), request.jobs()));
+        jobs.forEach(next ->
+            admission.addFollowUp(job, next, proposals.notes().holdsEndsOf(job.sequence())));
         reply(true, false);
       }
     }

@@ -214,7 +214,10 @@ final class ImportCall {
     if (!proposals.hasRoomForJobs() || store.finished().isBehind()) {
       return false;
     }
-    if (ends.add(view)) {
+    boolean mayBeOutdated =
+        rules.source() == Source.MERGE
+            && proposals.notes().unrecordedEnds().mayFollow(view.job().queue(), view.atMillis());
+    if (!mayBeOutdated && ends.add(view)) {
       proposals.restoreFinished(view);
     }
     return true;

@@ -12,6 +12,7 @@ import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.batch.BatchHandle;
+import io.tidewater.protocol.batch.Beginnings;
 import io.tidewater.protocol.batch.PartEnd;
 import io.tidewater.protocol.batch.PartId;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ final class PartDebts {
   private static final int DEBTS_PER_ROUND = 4_096;
 
   /** One record's debt, as it was read. */
-  private record Debt(long sequence, PartEnd owed, int part, boolean isRedriven) {}
+  private record Debt(long sequence, PartEnd owed, int part, long beganAt) {}
 
   private record Subject(BatchHandle batch, PartEnd end) {}
 
@@ -195,7 +196,7 @@ final class PartDebts {
               part.sequence(),
               owed,
               id == null ? 0 : id.part(),
-              record != null && record.redrivenFromMillis() != null);
+              record == null ? part.sequence() : Beginnings.numberOf(record, part.sequence()));
       if (id == null || end == null) {
         // There is nobody to tell, or nothing.
         counted.add(debt);
@@ -243,7 +244,7 @@ final class PartDebts {
             // Once the range is given away, its last copy may be under way.
             if (part != null && part.facts().owed() == debt.owed && hashRange.serves(part.hash())) {
               unanswered.remove(debt.sequence);
-              if (!holds.keeps(debt.sequence, debt.isRedriven)) {
+              if (!holds.keeps(debt.sequence, debt.beganAt)) {
                 transitions.clearDebt(part);
               }
             }

@@ -321,6 +321,16 @@ public final class Proposals {
     noteSuccessorOf(job);
   }
 
+  /** An export that went on to every follow-up would never end while chains run. */
+  void addFollowUp(JobRef step, Job job, boolean isForBackup) {
+    addToChange(job, firstStateOf(job));
+    if (isForBackup) {
+      noteSuccessorOf(step);
+    } else {
+      note(new Note.Successor(nextSequence - 1));
+    }
+  }
+
   /** The record that was added last carries on for this job, or for its hold on its ID. */
   void noteSuccessorOf(JobRef job) {
     note(new Note.Successor(nextSequence - 1));

@@ -18,6 +18,7 @@ import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lifecycle;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.log.store.finished.FinishedJobs;
 import io.tidewater.log.store.resend.RecentOutcomes;
@@ -183,6 +184,10 @@ final class Transitions {
 
   /** For a completion. */
   void propose(CurrentJob job, Job payload, Decision decision) {
+    propose(job, payload, decision, job.job().facts());
+  }
+
+  void propose(CurrentJob job, Job payload, Decision decision, BatchFacts facts) {
     boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), payload.id());
     propose(
         job.job(),
@@ -190,7 +195,8 @@ final class Transitions {
         isWanted
             ? SqsMessage.namedLike(payload, standInFor(job, payload.id()))
                 .with(StandIns.OF_COMPLETION)
-            : null);
+            : null,
+        facts);
     hideEarlierRecords(job, payload.id(), decision);
   }
 
@@ -270,7 +276,10 @@ final class Transitions {
           dropBlocks(facts);
         }
         boolean isNoted = partEnd == PartEnd.COMPLETED && proposals.tryNoteCompletion(job);
-        leave(job, exit, standIn, isNoted ? null : facts.owed());
+        if (exit.epitaph() == null && exit.successor() == null) {
+          noteUnrecordedEnd(job);
+        }
+        leave(job, exit, standIn, isNoted ? null : facts.owed(), known.isKeptStep());
       }
     }
     LeaseEnd end = decision.leaseEnd();
@@ -281,14 +290,23 @@ final class Transitions {
     endWaits.changed(job);
   }
 
-  private void leave(JobRef job, Exit exit, @Nullable Job standIn, @Nullable PartEnd owed) {
+  private void noteUnrecordedEnd(JobRef job) {
+    Note row = proposals.notes().unrecordedEnds().rowFor(job.name().queue(), clock.wallMillis());
+    if (row != null && job.state() instanceof Whole && !mayFollowRecord(job)) {
+      proposals.note(row);
+    }
+  }
+
+  private void leave(
+      JobRef job, Exit exit, @Nullable Job standIn, @Nullable PartEnd owed, boolean isKeptStep) {
+    BatchState batch = job.facts().state();
+    BatchFacts released =
+        batch == null ? BatchFacts.NONE : BatchFacts.NONE.with(batch.released(), List.of());
     if (standIn != null) {
       proposals.addToChange(standIn, Objects.requireNonNull(exit.standIn()));
-      BatchState batch = job.facts().state();
       if (batch != null) {
         // A duplicate is to give the same handle.
-        proposals.setFacts(
-            finalJobs.added(standIn), BatchFacts.NONE.with(batch.released(), List.of()));
+        proposals.setFacts(finalJobs.added(standIn), released);
       }
       if (job.isDead() && exit.standIn() instanceof Remembered) {
         proposals.noteSuccessorOf(job);
@@ -296,9 +314,9 @@ final class Transitions {
     }
     if (exit.successor() != null) {
       proposals.addSuccessor(job, exit.successor());
-      Batch batch = exit.successor().batch();
-      if (batch != null) {
-        count(finalJobs.added(exit.successor()), finalJobs.afterRedrive(job, batch));
+      Batch awaited = exit.successor().batch();
+      if (awaited != null) {
+        count(finalJobs.added(exit.successor()), finalJobs.afterRedrive(job, awaited));
       }
     }
     dropLaterPayloadOf(job);
@@ -306,7 +324,9 @@ final class Transitions {
       proposals.finish(job);
     } else {
       proposals.setState(
-          job, exit.ending() != null ? exit.ending() : new Owing(), BatchFacts.NONE.owing(owed));
+          job,
+          exit.ending() != null ? exit.ending() : new Owing(),
+          isKeptStep ? released.asKeptStep() : BatchFacts.NONE.owing(owed));
     }
   }
 

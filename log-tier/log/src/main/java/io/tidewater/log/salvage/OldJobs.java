@@ -10,6 +10,7 @@ import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobViews;
+import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
@@ -83,6 +84,10 @@ final class OldJobs {
   private final OldStates states;
   private final PastTicks pastTicks;
   private final ArrayDeque<Part> unread = new ArrayDeque<>();
+
+  /** These go last, as a debt that comes before its final job is dropped. */
+  private final ArrayDeque<Note> unreadRows;
+
   private final Set<String> files = new HashSet<>();
   private final List<String> readFiles = new ArrayList<>();
 
@@ -127,6 +132,7 @@ final class OldJobs {
     if (lacksFirstEntries(log, index, shard)) {
       log.headless().forEach(stretch -> unread.add(new Part(Source.DAMAGED_BATCH, stretch, false)));
     }
+    unreadRows = new ArrayDeque<>(states.rows());
     PastTicks noted = states.notedTicks(log.base(shard));
     boolean hasSchedules = !topology.map().defined().schedules().isEmpty();
     pastTicks = noted != null ? noted : hasSchedules ? ticksBeforeLastJob() : PastTicks.UNKNOWN;
@@ -237,6 +243,10 @@ final class OldJobs {
   }
 
   boolean hasNext() {
+    return hasJobs() || !unreadRows.isEmpty();
+  }
+
+  private boolean hasJobs() {
     return !unread.isEmpty() || ordered.hasAnyThrough(lastOrdered);
   }
 
@@ -249,7 +259,10 @@ final class OldJobs {
       deleteWhatIsRead();
     }
     List<JobView> jobs = new ArrayList<>();
-    for (long left = bytes; left > 0 && hasNext(); ) {
+    while (!hasJobs() && jobs.isEmpty() && !unreadRows.isEmpty()) {
+      jobs.addAll(unreadRows.remove().asRecords());
+    }
+    for (long left = bytes; left > 0 && hasJobs(); ) {
       if (ordered.hasAnyThrough(lastOrdered)) {
         Spot spot = ordered.next();
         int length =

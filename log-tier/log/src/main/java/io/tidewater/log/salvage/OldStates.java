@@ -16,6 +16,7 @@ import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
+import io.tidewater.log.store.tables.ShardTables;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.Job;
@@ -56,6 +57,7 @@ final class OldStates {
       "salvaged: this is an edit, which a later one may have replaced, or whose job may have ended";
 
   private final Authenticity authenticity = new Authenticity();
+  private final ShardTables tables = ShardTables.ofOldFiles();
   private final @Nullable ShardIndex index;
   private final Topology topology;
   private final TreeMap<Long, SpillFile> filesByFirst = new TreeMap<>();
@@ -83,6 +85,9 @@ final class OldStates {
         if (shardRow != null && shardRow.range() != null) {
           authenticity.know(shardRow.range().seal());
         }
+        if (shardRow != null && shardRow.notes() != null) {
+          shardRow.notes().forEach(note -> tables.apply(note, 0));
+        }
         long fileSum = filesByFirst.values().stream().mapToLong(file -> file.id()).sum();
         listedBelow =
             shardRow != null && Objects.equals(shardRow.fileSum(), fileSum)
@@ -109,6 +114,7 @@ final class OldStates {
       authenticity.know(loggedRange.seal());
     }
     for (Note note : changes.allNotes()) {
+      tables.apply(note, 0);
       if (note instanceof Note.RangeEnd(long lastHash)) {
         notedLastHash = lastHash;
       }
@@ -118,6 +124,11 @@ final class OldStates {
       finishedInLog.addLong(sequence);
       changedInLog.remove(sequence);
     }
+  }
+
+  /** Its tables' rows, as the log left them. */
+  List<Note> rows() {
+    return tables.rows();
   }
 
   /** The last that the replica had. */

@@ -19,11 +19,14 @@ import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -134,23 +137,37 @@ public final class Guard implements Link {
   /** A client batches unrelated jobs, so one that is forbidden must not fail the rest. */
   private void enqueue(ShardRequest.Enqueue request) {
     List<NewJob> jobs = request.jobs();
-    var batch = new Sieved<>(jobs, job -> Rules.needToEnqueue(token, job) == null);
-    if (batch.isWhole()) {
+    if (jobs.stream().allMatch(this::mayEnqueue)) {
       node.accept(this, request);
       return;
     }
+    // An outbox takes a refusal as proof that no earlier try was saved, which only the shard knows.
+    // A token that can enqueue nowhere must not make a shard store anything, so it gets no proof.
+    boolean asksShard = !token.queuesOf(Right.PRODUCE).isEmpty();
+    var batch =
+        new Sieved<>(
+            IntStream.range(0, jobs.size()).boxed().toList(),
+            i -> mayEnqueue(jobs.get(i)) || (asksShard && isLasting(request, i)));
+    long id = request.requestId();
+    UnaryOperator<List<EnqueueResult>> complete =
+        results -> batch.merge(results, i -> refusalOf(request, i));
     if (batch.kept().isEmpty()) {
-      refuse(request, String.valueOf(Rules.needToEnqueue(token, jobs.getFirst())));
+      if (IntStream.range(0, jobs.size()).anyMatch(i -> isLasting(request, i))) {
+        client.send(new ShardReply.Enqueued(id, complete.apply(List.of())));
+      } else {
+        refuse(request, String.valueOf(Rules.needToEnqueue(token, jobs.getFirst())));
+      }
       return;
     }
-    long id = request.requestId();
-    UnaryOperator<Reply> mend =
+    mends.put(
+        id,
         reply ->
             reply instanceof ShardReply.Enqueued enqueued
-                ? new ShardReply.Enqueued(id, batch.merge(enqueued.results(), this::forbidden))
-                : reply;
-    mends.put(id, mend);
-    long[] serials = batch.positions().mapToLong(i -> request.serials()[i]).toArray();
+                ? new ShardReply.Enqueued(id, withReasons(jobs, complete.apply(enqueued.results())))
+                : reply);
+    List<NewJob> kept = batch.positions().mapToObj(jobs::get).toList();
+    var forbidden = new BitSet();
+    IntStream.range(0, kept.size()).filter(i -> !mayEnqueue(kept.get(i))).forEach(forbidden::set);
     List<Origin> origins = request.origins();
     node.accept(
         this,
@@ -159,15 +176,37 @@ public final class Guard implements Link {
             request.shard(),
             request.sender(),
             request.floor(),
-            serials,
-            batch.kept(),
+            batch.positions().mapToLong(i -> request.serials()[i]).toArray(),
+            kept,
             origins == null ? null : batch.positions().mapToObj(origins::get).toList(),
-            owner));
+            owner,
+            forbidden.isEmpty() ? null : forbidden.toLongArray()));
   }
 
-  private EnqueueResult forbidden(NewJob job) {
+  private boolean mayEnqueue(NewJob job) {
+    return Rules.needToEnqueue(token, job) == null;
+  }
+
+  private static boolean isLasting(ShardRequest.Enqueue request, int i) {
+    return Origin.isLasting(request.originOf(i).sender());
+  }
+
+  private EnqueueResult refusalOf(ShardRequest.Enqueue request, int i) {
     return EnqueueResult.failed(
-        EnqueueResult.Status.FORBIDDEN, String.valueOf(Rules.needToEnqueue(token, job)));
+        isLasting(request, i) ? EnqueueResult.Status.UNKNOWN : EnqueueResult.Status.FORBIDDEN,
+        String.valueOf(Rules.needToEnqueue(token, request.jobs().get(i))));
+  }
+
+  /** A shard's refusal names neither the token nor the queue. */
+  private List<EnqueueResult> withReasons(List<NewJob> jobs, List<EnqueueResult> results) {
+    List<EnqueueResult> named = new ArrayList<>(results);
+    for (int i = 0; i < named.size(); i++) {
+      String reason = Rules.needToEnqueue(token, jobs.get(i));
+      if (reason != null && named.get(i).status() == EnqueueResult.Status.FORBIDDEN) {
+        named.set(i, EnqueueResult.failed(EnqueueResult.Status.FORBIDDEN, reason));
+      }
+    }
+    return named;
   }
 
   private void settle(

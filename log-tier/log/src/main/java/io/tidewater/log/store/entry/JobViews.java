@@ -24,7 +24,6 @@ import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.State;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.SqsMessage;
-import java.util.Map;
 import java.util.Objects;
 
 /** A job's state outside its shard: as users see it, and as a backup or a salvage carries it. */
@@ -65,10 +64,10 @@ public final class JobViews {
   /** What goes with a job's newest payload into another shard, where no older one runs. */
   public static JobView exported(JobKey key, Job record, Status status) {
     if (status.kind() == Status.Kind.ENDING) {
-      // A part that has gone, of which only the end is of any use.
-      long at = record.enqueuedAtMillis();
-      Job name = new Job(record.id(), record.queue(), record.type(), at, at, Map.of(), new byte[0]);
-      return new JobView(key, name, State.REMEMBERED, 0, 0, "").with(status.facts());
+      // A backup may have a step run again, and so gets all of it.
+      return status.facts().isKeptStep()
+          ? new JobView(key, record, State.REMEMBERED, 0, 0, "").with(status.facts())
+          : JobView.ofDebt(key, record, status.facts().owed());
     }
     return status.state() instanceof Leased job && job.rerunAtMillis() != null
         ? Status.of(PayloadRules.rerunElsewhere(job)).with(status.facts()).toView(key, record)

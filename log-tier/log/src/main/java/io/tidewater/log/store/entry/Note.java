@@ -1,10 +1,17 @@
 package io.tidewater.log.store.entry;
 
+import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.batch.BatchHandle;
+import io.tidewater.protocol.batch.PartEnd;
+import io.tidewater.protocol.batch.PartId;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +39,14 @@ public sealed interface Note
         Note.Used,
         Note.EndsHeld,
         Note.EndsOwed,
+        Note.FollowedUp,
+        Note.UnrecordedEnds,
         Note.Numbered {
+  /** What of a table's row must outlive its shard, as records that another can import. */
+  default List<JobView> asRecords() {
+    return List.of();
+  }
+
   /**
    * How far the tries under one name of a bulk call have got.
    *
@@ -81,7 +95,30 @@ public sealed interface Note
     public static EndsOwed none(long number) {
       return new EndsOwed(number, List.of());
     }
+
+    @Override
+    public List<JobView> asRecords() {
+      List<JobView> debts = new ArrayList<>();
+      for (Parts each : batches) {
+        for (long number : each.parts) {
+          String id = PartId.of(each.batch.toString(), (int) number);
+          // The part's own names are gone, and a debt needs none.
+          Job part = new Job(id, each.batch.queue(), "part", 0, 0, Map.of(), new byte[0]);
+          debts.add(JobView.ofDebt(new JobKey(JobKey.hashOf(id), 0), part, PartEnd.COMPLETED));
+        }
+      }
+      return debts;
+    }
   }
+
+  /** Each lease that has made follow-ups, and after it their digest. */
+  @Tag(6050)
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record FollowedUp(long[] leasesAndDigests) implements Note {}
+
+  /** Until then, jobs of the queues with this hash may have ended and left no record. */
+  @Tag(6051)
+  record UnrecordedEnds(int queueHash, long untilMillis) implements Note {}
 
   /** A bulk change counts on no job getting an earlier time from now on. */
   @Tag(473)

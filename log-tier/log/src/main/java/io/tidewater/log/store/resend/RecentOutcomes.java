@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecentOutcomes implements ShardTable<OutcomeBlock> {
 
   /** Twice the time for which a client or a dispatcher resends. */
-  private static final long KEEP_MILLIS = 120_000;
+  static final long KEEP_MILLIS = 120_000;
 
   private static final int LEASES_PER_BLOCK = 1 << 16;
   private static final int LEASES_PER_WORD = Integer.SIZE / 2;

@@ -18,6 +18,7 @@ import io.tidewater.log.store.entry.Note.TimePassed;
 import io.tidewater.log.store.entry.Note.TurnsShared;
 import io.tidewater.log.store.entry.Note.Used;
 import io.tidewater.log.store.entry.ShardTable;
+import io.tidewater.log.store.resend.FollowUpDigests;
 import io.tidewater.log.store.resend.FormatFourMarks;
 import io.tidewater.log.store.resend.RecentBulkCalls;
 import io.tidewater.log.store.resend.RecentOutcomes;
@@ -72,7 +73,9 @@ public final class ShardTables {
       new NumberTable<>(TurnsShared::queueBits, TurnsShared::new, (some, more) -> some | more);
   private final NumberTable<Imported> imported =
       new NumberTable<>(Imported::parentIndex, Imported::new, Math::max);
+  private final UnrecordedEndsTable unrecordedEnds = new UnrecordedEndsTable();
   private final RecentOutcomes outcomes;
+  private final FollowUpDigests followUps;
   private final FenceTable fences;
 
   private final Clock clock;
@@ -83,6 +86,7 @@ public final class ShardTables {
     this.clock = clock;
     this.outcomeWordsMax = outcomeWordsMax;
     outcomes = new RecentOutcomes(outcomeWordsMax);
+    followUps = new FollowUpDigests(outcomeWordsMax);
     fences = new FenceTable(clock);
     list =
         List.of(
@@ -97,10 +101,29 @@ public final class ShardTables {
             new Listed<>(Used.class, uses, COPY),
             new Listed<>(EndsHeld.class, endsHeld, COPY),
             new Listed<>(EndsOwed.class, endsOwed, STAY),
+            new Listed<>(Note.FollowedUp.class, followUps, COPY),
+            new Listed<>(Note.UnrecordedEnds.class, unrecordedEnds, COPY),
             new Listed<>(TimePassed.class, passed, COPY),
             new Listed<>(Numbered.class, numbered, COPY),
             new Listed<>(Imported.class, imported, STAY),
             new Listed<>(TurnsShared.class, turnsShared, COPY));
+  }
+
+  /** For the rows of a replica that is gone, where no time passes. */
+  public static ShardTables ofOldFiles() {
+    Clock stopped =
+        new Clock() {
+          @Override
+          public long wallMillis() {
+            return 0;
+          }
+
+          @Override
+          public long monotonicNanos() {
+            return 0;
+          }
+        };
+    return new ShardTables(stopped, 1);
   }
 
   List<Listed<?>> list() {
@@ -166,6 +189,14 @@ public final class ShardTables {
     return outcomes;
   }
 
+  public FollowUpDigests followUps() {
+    return followUps;
+  }
+
+  public UnrecordedEndsTable unrecordedEnds() {
+    return unrecordedEnds;
+  }
+
   public FenceTable fences() {
     return fences;
   }
@@ -222,6 +253,11 @@ public final class ShardTables {
 
   public boolean holdsEnds() {
     return !endsHeld.isEmpty();
+  }
+
+  /** Whether some backup that is being taken began after the shard had given out this number. */
+  public boolean holdsEndsOf(long sequence) {
+    return holdsEnds() && endsHeld().stream().anyMatch(hold -> sequence < hold.belowSequence());
   }
 
   public List<EndsHeld> endsHeld() {

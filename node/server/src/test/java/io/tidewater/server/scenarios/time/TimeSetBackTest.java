@@ -10,11 +10,9 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.server.scenarios.SmallCluster;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * An operator accepts clocks that are behind, so the saved jobs' times lie in the future. A client
- * asks for that only if it has counted none, so these stand for jobs that were saved just after.
+ * An operator accepts clocks that are behind. {@code ClockStepTest} has the jobs that meet that.
  */
 class TimeSetBackTest {
   private final SmallCluster cluster = new SmallCluster(1);
@@ -26,25 +24,6 @@ class TimeSetBackTest {
     cluster.world.runFor(10_000);
 
     assertThat(oldestAgeMillis()).isGreaterThan(9_000);
-    assertThat(runAll()).isEqualTo(2);
-  }
-
-  @Test
-  @ExpectedToFail(value = "time-set-back-hides-backlog", withExceptions = AssertionError.class)
-  void anEarlierBacklogStillHasAnAge() {
-    enqueueTwoOfOneKey();
-    setTimeBack();
-    cluster.world.runFor(10_000);
-
-    assertThat(oldestAgeMillis()).isGreaterThan(9_000);
-  }
-
-  @Test
-  @ExpectedToFail(value = "time-set-back-hides-backlog", withExceptions = AssertionError.class)
-  void anEarlierJobThatHadNoDelayGainsNone() {
-    enqueueTwoOfOneKey();
-    setTimeBack();
-
     assertThat(runAll()).isEqualTo(2);
   }
 

@@ -1,0 +1,113 @@
+package io.tidewater.server;
+
+import static io.tidewater.server.BackupTest.enqueue;
+import static io.tidewater.server.BackupTest.restore;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.JobRequest;
+import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Outcome;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Chains go on between a backup's pages. Each step makes two more, so the restored cluster must end
+ * every path of each tree exactly once.
+ */
+@Timeout(120)
+class BackupOfChainsTest {
+  private static final int TREES = 24;
+  private static final int DEPTH = 4;
+  private static final int JOBS_BETWEEN_TREES = 150;
+
+  @TempDir Path folder;
+
+  private DatedNode start(String name) throws Exception {
+    return DatedNode.start(folder.resolve(name), Sample.WRITTEN_AT);
+  }
+
+  @ParameterizedTest(name = "with order keys: {0}")
+  @ValueSource(booleans = {false, true})
+  void noStepIsLostAndNoneIsMadeTwice(boolean isOrdered) throws Exception {
+    var backup = new ByteArrayOutputStream();
+    var random = new Random(1);
+    try (DatedNode old = start("old")) {
+      Tidewater client = old.client();
+      for (int tree = 0; tree < TREES; tree++) {
+        JobRequest root = step(tree + ":");
+        client.enqueue(isOrdered ? root.orderKey("key" + tree) : root);
+        enqueue(client, JOBS_BETWEEN_TREES, _ -> JobRequest.of("filler", ""));
+      }
+      List<Delivery> running = new ArrayList<>();
+      // A backup that followed every follow-up would never see the end of this one.
+      client.enqueue(JobRequest.of("t", "").queue("endless"));
+      client
+          .admin()
+          .backups()
+          .write(
+              backup,
+              _ -> {
+                complete(
+                    client,
+                    lease(client, "endless", 5_000).getFirst(),
+                    JobRequest.of("t", "").queue("endless"));
+                for (int round = 0; round < 3; round++) {
+                  running.addAll(lease(client, "steps", 50));
+                  running.removeIf(job -> random.nextInt(12) == 0 && run(client, job));
+                }
+              });
+    }
+
+    try (DatedNode fresh = start("fresh")) {
+      Tidewater client = fresh.client();
+      restore(fresh, backup.toByteArray(), false);
+      for (List<Delivery> due; !(due = lease(client, "steps", 1_500)).isEmpty(); ) {
+        due.forEach(job -> run(client, job));
+      }
+      List<String> ends = new ArrayList<>();
+      for (List<Delivery> due; !(due = lease(client, "ends", 1_000)).isEmpty(); ) {
+        due.forEach(job -> ends.add(new String(job.job().payload(), UTF_8)));
+        client.leases().report(due.stream().map(BackupOfChainsTest::completion).toList()).join();
+      }
+
+      assertThat(ends).doesNotHaveDuplicates().hasSize(TREES << DEPTH);
+      assertThat(lease(client, "endless", 1_000)).hasSize(1);
+    }
+  }
+
+  private static JobRequest step(String path) {
+    boolean isEnd = path.length() - path.indexOf(':') > DEPTH;
+    return JobRequest.of("t", path).queue(isEnd ? "ends" : "steps");
+  }
+
+  private static boolean run(Tidewater client, Delivery job) {
+    String path = new String(job.job().payload(), UTF_8);
+    complete(client, job, step(path + "a"), step(path + "b"));
+    return true;
+  }
+
+  private static void complete(Tidewater client, Delivery job, JobRequest... next) {
+    List<NewJob> jobs = Stream.of(next).map(each -> each.toNewJob().withId("")).toList();
+    assertThat(client.leases().complete(completion(job), jobs).join().enqueued())
+        .hasSize(next.length);
+  }
+
+  private static Outcome completion(Delivery job) {
+    return Outcome.of(job.lease(), Outcome.Action.COMPLETE);
+  }
+
+  private static List<Delivery> lease(Tidewater client, String queue, long waitMillis) {
+    return client.leases().lease(queue, List.of(), 100, waitMillis, 1_000_000).jobs().join();
+  }
+}
