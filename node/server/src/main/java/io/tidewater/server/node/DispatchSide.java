@@ -24,9 +24,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * The half of a node that serves workers. It may have a thread of its own, since jobs reach it only
- * as messages. The lock is for the other half's rare calls.
+ * as messages. The other half waits for it only to stop, or to list its types.
  */
 public final class DispatchSide implements Side {
+  private final SideLock lock = new SideLock();
   private final Queue<Census> censuses = new ConcurrentLinkedQueue<>();
   private final Dispatcher dispatcher;
   private final LagTolerance lagTolerance;
@@ -35,6 +36,11 @@ public final class DispatchSide implements Side {
   private final boolean takesWorkers;
   private long mapVersion;
   private boolean retired;
+
+  // For the log's side. While this side is busy, they are the answers to its previous calls.
+  private volatile long usedBytes;
+  private volatile Map<String, QueueLoad> queueLoads = Map.of();
+  private volatile boolean holdsJobs;
 
   DispatchSide(Platform platform, NodeSettings settings, Detours detours) {
     this.detours = detours;
@@ -60,8 +66,8 @@ public final class DispatchSide implements Side {
   }
 
   @Override
-  public synchronized void receive(int from, Message message) {
-    detours.receive(from, message, this::take);
+  public void receive(int from, Message message) {
+    lock.run(() -> detours.receive(from, message, this::take));
   }
 
   private void take(int from, Message message) {
@@ -77,95 +83,109 @@ public final class DispatchSide implements Side {
   }
 
   @Override
-  public synchronized void receive(Link worker, Message message) {
+  public void receive(Link worker, Message message) {
+    lock.run(() -> {
     WorkerRequest request = (WorkerRequest) message;
     if (takesWorkers) {
       dispatcher.receive(worker, request);
     } else {
       turnAway(worker, request);
     }
+});
   }
 
   @Override
-  public synchronized void closed(Link worker) {
-    dispatcher.closed(worker);
+  public void closed(Link worker) {
+    lock.run(() -> dispatcher.closed(worker));
   }
 
   @Override
-  public synchronized void tick() {
+  public void tick() {
+    lock.run(() -> {
     dispatcher.tick();
     lagTolerance.tick();
     Census first = censuses.peek();
     if (first != null && first.advance()) {
       censuses.remove();
     }
+});
   }
 
   @Override
-  public synchronized void flush() {
+  public void flush() {
+    lock.run(() -> {
     pauseCheck.flush();
     dispatcher.flush();
+});
   }
 
   @Override
-  public synchronized boolean isAtRest() {
-    return censuses.isEmpty() && pauseCheck.isAtRest() && dispatcher.isAtRest();
+  public boolean isAtRest() {
+    return lock.get(() -> censuses.isEmpty() && pauseCheck.isAtRest() && dispatcher.isAtRest());
   }
 
   @Override
-  public synchronized void run(Runnable callback) {
-    callback.run();
+  public void run(Runnable callback) {
+    lock.run(callback);
   }
 
-  synchronized void topologyChanged(Topology topology) {
+  void topologyChanged(Topology topology) {
+    lock.leave(() -> {
     mapVersion = topology.map().version();
     dispatcher.topologyChanged(topology);
+});
   }
 
-  synchronized void setCutOff(boolean cutOff) {
-    dispatcher.setCutOff(cutOff);
+  void setCutOff(boolean cutOff) {
+    lock.runOrLeave(() -> dispatcher.setCutOff(cutOff));
   }
 
-  synchronized void setIsolated(boolean isolated) {
-    dispatcher.setIsolated(isolated);
+  void setIsolated(boolean isolated) {
+    lock.runOrLeave(() -> dispatcher.setIsolated(isolated));
   }
 
   long lagNanosBorne() {
     return lagTolerance.nanos();
   }
 
-  synchronized long usedBytes() {
-    return dispatcher.usedBytes();
+  long usedBytes() {
+    lock.runOrLeave(() -> usedBytes = dispatcher.usedBytes());
+ return usedBytes;
   }
 
-  synchronized void checkAccounts() {
-    dispatcher.checkAccounts();
+  void checkAccounts() {
+    lock.run(dispatcher::checkAccounts);
   }
 
-  synchronized boolean holdsJobs() {
-    return dispatcher.holdsJobs();
+  /** True also while it is too busy to tell. */
+  boolean holdsJobs() {
+    holdsJobs = true;
+lock.runOrLeave(() -> holdsJobs = dispatcher.holdsJobs());
+ return holdsJobs;
   }
 
   /**
    * Returns whether it holds no jobs. It then takes none again, since a shard's new leader may not
    * have heard that this node is stopping.
    */
-  synchronized boolean retireIfIdle() {
+  boolean retireIfIdle() {
+    return lock.get(() -> {
     retired |= !dispatcher.holdsJobs();
     return retired;
+});
   }
 
   /** See {@link Dispatcher#windUp}. */
-  synchronized boolean windUp() {
-    return dispatcher.windUp();
+  boolean windUp() {
+    return lock.get(dispatcher::windUp);
   }
 
-  synchronized NodeStats.LeaseTimes leaseTimes() {
-    return dispatcher.leaseTimes();
+  NodeStats.LeaseTimes leaseTimes() {
+    return lock.get(dispatcher::leaseTimes);
   }
 
-  synchronized List<NodeStats.DispatchType> typeStats() {
-    return dispatcher.typeStats();
+  List<NodeStats.DispatchType> typeStats() {
+    return lock.get(dispatcher::typeStats);
   }
 
   /** It waits for no lock, as all the work is left to this side's ticks. */
@@ -174,8 +194,9 @@ public final class DispatchSide implements Side {
     censuses.add(census);
   }
 
-  synchronized Map<String, QueueLoad> queueLoads() {
-    return dispatcher.queueLoads();
+  Map<String, QueueLoad> queueLoads() {
+    lock.runOrLeave(() -> queueLoads = dispatcher.queueLoads());
+ return queueLoads;
   }
 
   /** The worker's map is out of date, as this node has no dispatch role. */
