@@ -76,6 +76,8 @@ final class Lane {
   /** As of its last review. */
   private boolean due;
 
+  private boolean awaitsReview;
+
   /** Pulls that have chosen their jobs, and have yet to be answered. */
   private int loading;
 
@@ -578,6 +580,20 @@ final class Lane {
   }
 
   void changed() {
-    onChange.accept(this);
+    if (!awaitsReview) {
+      awaitsReview = true;
+      onChange.accept(this);
+    }
+  }
+
+  boolean awaitsReview() {
+    return awaitsReview;
+  }
+
+  /** Returns whether it awaited one. */
+  boolean takeReview() {
+    boolean awaited = awaitsReview;
+    awaitsReview = false;
+    return awaited;
   }
 }

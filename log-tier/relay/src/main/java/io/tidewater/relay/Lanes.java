@@ -10,6 +10,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
+import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -34,6 +35,11 @@ final class Lanes {
   /** Spreads out the work of a change that concerns every lane. */
   private static final int REVIEWS_PER_FLUSH = 1_024;
 
+  private static final int LANES_PER_RESCAN_STEP_MIN = 64;
+
+  /** They take about ten milliseconds to make. */
+  private static final int LANES_PER_RESCAN_STEP_MAX = 8_192;
+
   private static final int QUEUES_KEPT_MIN = 256;
   private static final long TIDY_MILLIS = 5_000;
 
@@ -44,12 +50,15 @@ final class Lanes {
   private final Peeks peeks;
   private final LaneAlarms alarms = new LaneAlarms();
   private final ColdAlarms coldAlarms;
+  private final Rescan rescan;
   private final Map<String, QueueLanes> queues = new LinkedHashMap<>();
 
   /** A short cut that reads no characters. It is never iterated. */
   private final IdentityHashMap<TypeName, Lane> byHotName = new IdentityHashMap<>();
 
-  private final SequencedSet<Lane> changed = new LinkedHashSet<>();
+  /** It may also have lanes that no longer {@linkplain Lane#awaitsReview await a review}. */
+  private final ArrayDeque<Lane> changed = new ArrayDeque<>();
+
   private final Consumer<Lane> onChange = changed::add;
 
   /** The one that changed longest ago comes first. */
@@ -62,6 +71,7 @@ final class Lanes {
   private final SequencedSet<Lane> unannounced = new LinkedHashSet<>();
 
   private int announcementsLeft;
+  private long made;
   private long forgettableBytes;
   private boolean overflowing;
   private int tidyAtQueues = QUEUES_KEPT_MIN;
@@ -74,6 +84,7 @@ final class Lanes {
     this.peeks = peeks;
     this.budgetBytes = budgetBytes;
     coldAlarms = new ColdAlarms(new LaneReads(store), (name, at) -> lane(name).rewindTimed(at));
+    rescan = new Rescan(store, this);
   }
 
   QueueLanes queue(String name) {
@@ -116,8 +127,14 @@ final class Lanes {
     if (overflowing) {
       lane.markPartial();
     }
+    made++;
     lane.changed();
     return lane;
+  }
+
+  /** How many lanes there have ever been. */
+  long made() {
+    return made;
   }
 
   /** For a resident job that no dispatcher has. */
@@ -141,16 +158,31 @@ final class Lanes {
     }
   }
 
+  /** Like {@link #rescanCold}, after which the visitor is given every resident job. */
+  void rescan(Consumer<JobRef> residents) {
+    rescan.beginResident(residents);
+    rescanCold();
+  }
+
+  void spillingPlain(TypeName name, long lastSequence) {
+    rescan.spillingPlain(name, lastSequence);
+  }
+
   /** Makes every cold job be found again, wherever the cursors stand. */
   void rescanCold() {
     overflowing = false;
-    store.forEachColdType((name, tally) ->
-        lane(name).rewind(tally.mayHavePlain(), tally.timed() + tally.leased() > 0));
+    rescan.beginCold();
     if (!store.listsAllColdTypes()) {
       forEach(Lane::markPartial);
       coldAlarms.watchFrom(clock.wallMillis());
       overflow();
     }
+    stepRescan();
+  }
+
+  private void stepRescan() {
+    long lanesInBudget = budgetBytes.getAsLong() / BYTES_PER_LANE;
+    rescan.step(Math.clamp(lanesInBudget / 4, LANES_PER_RESCAN_STEP_MIN, LANES_PER_RESCAN_STEP_MAX));
   }
 
   /** Whether jobs may wait in types that have no lane, or only a partial one. */
@@ -162,7 +194,7 @@ final class Lanes {
   boolean isAtRest() {
     long nextMillis =
         Math.min(alarms.nextMillis(), overflowing ? coldAlarms.nextMillis() : Long.MAX_VALUE);
-    return changed.isEmpty() && nextMillis > clock.wallMillis() + Component.RESTING_TICK_MILLIS;
+    return changed.isEmpty() && rescan.isDone() && nextMillis > clock.wallMillis() + Component.RESTING_TICK_MILLIS;
   }
 
   boolean hasDueJobsFor(Session session) {
@@ -201,6 +233,7 @@ final class Lanes {
 
   void tick() {
     long now = clock.wallMillis();
+    stepRescan();
     alarms.ring(now);
     if (overflowing) {
       coldAlarms.tick(now);
@@ -240,13 +273,16 @@ final class Lanes {
       review(unannounced.removeFirst(), now);
     }
     for (int left = REVIEWS_PER_FLUSH; left > 0 && !changed.isEmpty(); left--) {
-      review(changed.removeFirst(), now);
+      Lane lane = changed.remove();
+      if (lane.takeReview()) {
+        review(lane, now);
+      }
     }
     while (forgettableBytes > budgetBytes.getAsLong()) {
       Lane lane = forgettable.getFirst();
       setForgettable(lane, false);
       // Its review may still have something to tell a dispatcher, and will list it here again.
-      if (!changed.contains(lane) && !unannounced.contains(lane)) {
+      if (!lane.awaitsReview() && !unannounced.contains(lane)) {
         evict(lane, now);
       }
     }
@@ -338,7 +374,7 @@ final class Lanes {
   private void forget(Lane lane) {
     alarms.cancel(lane);
     peeks.review(lane, false);
-    changed.remove(lane);
+    var _ = lane.takeReview();
     unannounced.remove(lane);
     byHotName.remove(lane.swapHotName(null));
     lane.queue().forget(lane);

@@ -78,10 +78,8 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public void rescan() {
     tenantReads.forgetMarks();
-    lanes.rescanCold();
-    leader
-        .store()
-        .forEachResident(job -> {
+    lanes
+        .rescan(job -> {
           if (!inFlight.contains(job.sequence())) {
             lanes.add(job);
             leftLeases.note(job);
@@ -175,6 +173,7 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public void spillingPlain(TypeName name, long lastSequence) {
+    lanes.spillingPlain(name, lastSequence);
     Lane lane = lanes.existingLaneOfHot(name);
     if (lane != null) {
       lane.turnColdThrough(lastSequence);

@@ -28,6 +28,7 @@ final class RelayNode implements Program {
   private static final long LANE_BYTES = 30_000;
 
   final List<ShardLeader.Listener> attached = new ArrayList<>();
+  boolean ticksRelays = true;
 
   private final Consensus consensus;
   private final LogTier log;
@@ -86,7 +87,9 @@ final class RelayNode implements Program {
   public void tick() {
     consensus.tick();
     log.tick();
-    relays.tick();
+    if (ticksRelays) {
+      relays.tick();
+    }
   }
 
   @Override

@@ -21,7 +21,7 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -50,6 +50,9 @@ public final class Catalog {
    */
   private static final int WORKERLESS_QUEUES_MAX = 64;
 
+  /** Among a hundred thousand, one look at all could outlast a start lease. */
+  private static final int TYPES_CHECKED_AT_ONCE = 4_096;
+
   /** A type with no record calls no worker here, so a wide queue's are asked for again. */
   private static final long STRANDED_MAX = 10 * Nanos.SECOND;
 
@@ -69,6 +72,10 @@ public final class Catalog {
   private final ObjLongConsumer<JobType> changed;
   private final Map<String, JobQueue> queues = new LinkedHashMap<>();
   private final Set<Matcher> matchers = new LinkedHashSet<>();
+
+  /** The types that {@link #forgetIdle} has yet to look at. Some may have been evicted since. */
+  private final ArrayDeque<JobType> mayBeIdle = new ArrayDeque<>();
+
   private @Nullable Topology topology;
   private int workerlessQueues;
   private long poolsMade;
@@ -263,6 +270,7 @@ public final class Catalog {
   /** Gives back the room that workers and sessions have come to need. */
   public void tick(long now) {
     matchers.forEach(Matcher::tick);
+    forgetSomeIdleTypes(now);
     eviction.tick(now);
     eviction.makeRoom(0, Victims.ANY, now);
   }
@@ -358,6 +366,7 @@ public final class Catalog {
     boolean asksForStranded = now - strandedAskedAt >= STRANDED_MAX;
     strandedAskedAt = asksForStranded ? now : strandedAskedAt;
     workerlessQueues = 0;
+    boolean checksAll = mayBeIdle.isEmpty();
     for (JobQueue queue : List.copyOf(queues.values())) {
       if (asksForStranded && queue.takeMissedTypes()) {
         lookAgain(queue, null);
@@ -370,22 +379,37 @@ public final class Catalog {
           forget(pool, now);
         }
       }
-      long linger = memory.isShortOfRecords() ? 0 : TYPE_LINGER;
-      boolean surplus = !queue.isWanted() && ++workerlessQueues > WORKERLESS_QUEUES_MAX;
-      List<JobType> leaving = new ArrayList<>();
-      for (JobType type : queue.types().values()) {
-        boolean idle =
-            (now - type.activeAt() > linger || type.claims().isEmpty()) && type.isIdle(now);
-        if (idle || (surplus && !type.isPinned(now))) {
-          leaving.add(type);
-        }
+      if (!queue.isWanted() && ++workerlessQueues > WORKERLESS_QUEUES_MAX) {
+        evictUnpinned(queue, now);
+      } else if (checksAll) {
+        mayBeIdle.addAll(queue.types().values());
       }
-      leaving.forEach(type -> evict(type, now));
       forgetIfUnused(queue);
     }
+    forgetSomeIdleTypes(now);
     if (asksForStranded) {
       lookAgainAtForgottenQueues();
     }
+  }
+
+  private void forgetSomeIdleTypes(long now) {
+    long linger = memory.isShortOfRecords() ? 0 : TYPE_LINGER;
+    for (int left = TYPES_CHECKED_AT_ONCE; left > 0 && !mayBeIdle.isEmpty(); left--) {
+      JobType type = mayBeIdle.remove();
+      if ((now - type.activeAt() > linger || type.claims().isEmpty())
+          && type.isIdle(now)
+          && eviction.has(type)) {
+        evict(type, now);
+        forgetIfUnused(type.queue());
+      }
+    }
+  }
+
+  private void evictUnpinned(JobQueue queue, long now) {
+    queue.types().values().stream()
+        .filter(type -> !type.isPinned(now))
+        .toList()
+        .forEach(type -> evict(type, now));
   }
 
   /**
@@ -435,10 +459,7 @@ public final class Catalog {
     for (JobQueue queue : List.copyOf(queues.values())) {
       List.copyOf(queue.pools().values()).forEach(pool -> forgetIfUnused(pool, now));
       if (!queue.isWanted()) {
-        queue.types().values().stream()
-            .filter(type -> !type.isPinned(now))
-            .toList()
-            .forEach(type -> evict(type, now));
+        evictUnpinned(queue, now);
         forgetIfUnused(queue);
       }
     }

@@ -57,6 +57,10 @@ public final class TypeEviction {
     ring.add(type);
   }
 
+  boolean has(JobType type) {
+    return ring.contains(type);
+  }
+
   void remove(JobType type) {
     ring.remove(type);
     leaving.remove(type);

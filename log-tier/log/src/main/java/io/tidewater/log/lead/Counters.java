@@ -3,7 +3,9 @@ package io.tidewater.log.lead;
 import io.tidewater.log.store.entry.TypeTable;
 import io.tidewater.platform.Census;
 import io.tidewater.protocol.TypeName;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -29,6 +31,7 @@ final class Counters {
     long agedOut;
 
     private long touchedInTick;
+    private boolean isTouched;
     private long usesNoticed;
 
     // As the last census saw them.
@@ -72,6 +75,9 @@ final class Counters {
   /** A short cut that reads no characters. It is never iterated. */
   private IdentityHashMap<TypeName, Counts> byInstance = new IdentityHashMap<>();
 
+  /** Since uses were last noticed. Each heartbeat does that, so it must not look at every type. */
+  private final List<Counts> touched = new ArrayList<>();
+
   private long ticks;
   private long forgotInTick;
   private long forgotAtMillis;
@@ -93,21 +99,21 @@ final class Counters {
 
   /** Brings them up to date from the counts, so that an enqueue need not. */
   NewUses noticeUses() {
-    byType.forEach(counts -> {
+    for (Counts counts : touched) {
+      counts.isTouched = false;
       // A job that an earlier leader took may be one of which that had yet to tell.
       long events = counts.enqueued + counts.completed + counts.failed;
       if (events != counts.usesNoticed) {
         counts.usesNoticed = events;
         uses.note(counts.name().queue());
       }
-    });
+    }
+    touched.clear();
     return uses;
   }
 
   Counts of(TypeName name) {
-    Counts counts = byType.rowOf(name);
-    counts.touchedInTick = ticks;
-    return counts;
+    return touch(byType.rowOf(name));
   }
 
   /** For a name that the store has given, which the type's other jobs share. */
@@ -120,7 +126,15 @@ final class Counters {
       counts = byType.rowOf(name);
       byInstance.put(name, counts);
     }
+    return touch(counts);
+  }
+
+  private Counts touch(Counts counts) {
     counts.touchedInTick = ticks;
+    if (!counts.isTouched) {
+      counts.isTouched = true;
+      touched.add(counts);
+    }
     return counts;
   }
 

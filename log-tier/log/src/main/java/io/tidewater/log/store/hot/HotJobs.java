@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -364,6 +365,11 @@ public final class HotJobs {
 
   public void forEach(Consumer<JobRef> visitor) {
     forEachRow((page, row) -> visitor.accept(ref(page, row)));
+  }
+
+  /** Visits the jobs from a number on, in order, while the visitor returns true. */
+  public void forEachWhile(long from, Predicate<JobRef> visitor) {
+    visitRowsFrom(from, (page, row) -> visitor.test(ref(page, row)));
   }
 
   /** A new leader does this twice while enqueues wait, so it looks nothing up. */
