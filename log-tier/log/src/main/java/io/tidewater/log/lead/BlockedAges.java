@@ -24,6 +24,9 @@ final class BlockedAges {
   private static final int JOBS_PER_STEP = 512;
   private static final long REST_MILLIS_MIN = 500;
 
+  /** A pass over a deep backlog takes seconds, and statistics must not compete with its drain. */
+  private static final int RESTS_PER_PASS = 9;
+
   /** Of the types that only the index knows. Those whose blocked jobs came first are found. */
   private static final int UNLISTED_MAX = 256;
 
@@ -177,6 +180,6 @@ final class BlockedAges {
     reachedBound = unlistedLeft == 0 && !store.listsAllColdTypes();
     unlistedLeft = 0;
     long now = store.nowMillis();
-    restsUntilMillis = now + Math.max(REST_MILLIS_MIN, now - beganAtMillis);
+    restsUntilMillis = now + Math.max(REST_MILLIS_MIN, RESTS_PER_PASS * (now - beganAtMillis));
   }
 }
