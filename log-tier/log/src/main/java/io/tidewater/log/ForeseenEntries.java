@@ -17,7 +17,7 @@ final class ForeseenEntries {
       forgetThrough(Long.MAX_VALUE);
     }
     entries.add(new Foreseen(index, entry));
-    for (long sequence : entry.changes().finished()) {
+    for (long sequence : entry.finished()) {
       finished.add(sequence);
     }
   }
@@ -35,7 +35,7 @@ final class ForeseenEntries {
     LogEntry last = null;
     while (!entries.isEmpty() && entries.element().index() <= index) {
       last = entries.remove().entry();
-      for (long sequence : last.changes().finished()) {
+      for (long sequence : last.finished()) {
         finished.remove(sequence);
       }
     }

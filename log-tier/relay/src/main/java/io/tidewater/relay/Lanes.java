@@ -182,7 +182,8 @@ final class Lanes {
 
   private void stepRescan() {
     long lanesInBudget = budgetBytes.getAsLong() / BYTES_PER_LANE;
-    rescan.step(Math.clamp(lanesInBudget / 4, LANES_PER_RESCAN_STEP_MIN, LANES_PER_RESCAN_STEP_MAX));
+    rescan.step(
+        Math.clamp(lanesInBudget / 4, LANES_PER_RESCAN_STEP_MIN, LANES_PER_RESCAN_STEP_MAX));
   }
 
   /** Whether jobs may wait in types that have no lane, or only a partial one. */
@@ -194,7 +195,9 @@ final class Lanes {
   boolean isAtRest() {
     long nextMillis =
         Math.min(alarms.nextMillis(), overflowing ? coldAlarms.nextMillis() : Long.MAX_VALUE);
-    return changed.isEmpty() && rescan.isDone() && nextMillis > clock.wallMillis() + Component.RESTING_TICK_MILLIS;
+    return changed.isEmpty()
+        && rescan.isDone()
+        && nextMillis > clock.wallMillis() + Component.RESTING_TICK_MILLIS;
   }
 
   boolean hasDueJobsFor(Session session) {

@@ -78,13 +78,12 @@ final class Relay implements ShardLeader.Listener {
   @Override
   public void rescan() {
     tenantReads.forgetMarks();
-    lanes
-        .rescan(job -> {
-          if (!inFlight.contains(job.sequence())) {
-            lanes.add(job);
-            leftLeases.note(job);
-          }
-        });
+    lanes.rescan(job -> {
+      if (!inFlight.contains(job.sequence())) {
+        lanes.add(job);
+        leftLeases.note(job);
+      }
+    });
     leftLeases.noteCold(leader.store());
   }
 

@@ -65,7 +65,9 @@ final class Rescan {
             });
   }
 
-  /** Those that it has yet to come to are in no lane, which the spill would tell where they went. */
+  /**
+   * Those that it has yet to come to are in no lane, which the spill would tell where they went.
+   */
   void spillingPlain(TypeName name, long lastSequence) {
     if (lastSequence >= nextHot) {
       lanes.lane(name).rewind(true, false);

@@ -42,7 +42,10 @@ class RescanTest {
 
   private Set<TypeName> typesWithLanes() {
     Set<TypeName> names = new HashSet<>();
-    rig.node.program().attached.forEach(each -> each.forEachOldestDue((name, _) -> names.add(name)));
+    rig.node
+        .program()
+        .attached
+        .forEach(each -> each.forEachOldestDue((name, _) -> names.add(name)));
     return names;
   }
 }

@@ -286,7 +286,7 @@ public final class ShardStore {
   /** {@code remains} may deny the jobs that a later entry on this disk is known to finish. */
   public void apply(long logIndex, LogEntry entry, long walPosition, LongPredicate remains) {
     addJobs(entry, logIndex, walPosition, remains);
-    applyChanges(entry.changes(), logIndex);
+    applyChanges(entry.changesToKeep(remains), logIndex);
   }
 
   /**

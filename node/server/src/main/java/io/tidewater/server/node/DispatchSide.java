@@ -85,13 +85,13 @@ public final class DispatchSide implements Side {
   @Override
   public void receive(Link worker, Message message) {
     lock.run(() -> {
-    WorkerRequest request = (WorkerRequest) message;
-    if (takesWorkers) {
-      dispatcher.receive(worker, request);
-    } else {
-      turnAway(worker, request);
-    }
-});
+      WorkerRequest request = (WorkerRequest) message;
+      if (takesWorkers) {
+        dispatcher.receive(worker, request);
+      } else {
+        turnAway(worker, request);
+      }
+    });
   }
 
   @Override
@@ -102,21 +102,21 @@ public final class DispatchSide implements Side {
   @Override
   public void tick() {
     lock.run(() -> {
-    dispatcher.tick();
-    lagTolerance.tick();
-    Census first = censuses.peek();
-    if (first != null && first.advance()) {
-      censuses.remove();
-    }
-});
+      dispatcher.tick();
+      lagTolerance.tick();
+      Census first = censuses.peek();
+      if (first != null && first.advance()) {
+        censuses.remove();
+      }
+    });
   }
 
   @Override
   public void flush() {
     lock.run(() -> {
-    pauseCheck.flush();
-    dispatcher.flush();
-});
+      pauseCheck.flush();
+      dispatcher.flush();
+    });
   }
 
   @Override
@@ -131,9 +131,9 @@ public final class DispatchSide implements Side {
 
   void topologyChanged(Topology topology) {
     lock.leave(() -> {
-    mapVersion = topology.map().version();
-    dispatcher.topologyChanged(topology);
-});
+      mapVersion = topology.map().version();
+      dispatcher.topologyChanged(topology);
+    });
   }
 
   void setCutOff(boolean cutOff) {
@@ -150,7 +150,7 @@ public final class DispatchSide implements Side {
 
   long usedBytes() {
     lock.runOrLeave(() -> usedBytes = dispatcher.usedBytes());
- return usedBytes;
+    return usedBytes;
   }
 
   void checkAccounts() {
@@ -160,8 +160,8 @@ public final class DispatchSide implements Side {
   /** True also while it is too busy to tell. */
   boolean holdsJobs() {
     holdsJobs = true;
-lock.runOrLeave(() -> holdsJobs = dispatcher.holdsJobs());
- return holdsJobs;
+    lock.runOrLeave(() -> holdsJobs = dispatcher.holdsJobs());
+    return holdsJobs;
   }
 
   /**
@@ -170,9 +170,9 @@ lock.runOrLeave(() -> holdsJobs = dispatcher.holdsJobs());
    */
   boolean retireIfIdle() {
     return lock.get(() -> {
-    retired |= !dispatcher.holdsJobs();
-    return retired;
-});
+      retired |= !dispatcher.holdsJobs();
+      return retired;
+    });
   }
 
   /** See {@link Dispatcher#windUp}. */
@@ -196,7 +196,7 @@ lock.runOrLeave(() -> holdsJobs = dispatcher.holdsJobs());
 
   Map<String, QueueLoad> queueLoads() {
     lock.runOrLeave(() -> queueLoads = dispatcher.queueLoads());
- return queueLoads;
+    return queueLoads;
   }
 
   /** The worker's map is out of date, as this node has no dispatch role. */

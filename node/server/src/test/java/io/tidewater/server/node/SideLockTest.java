@@ -15,10 +15,11 @@ class SideLockTest {
   @Test
   void anotherThreadNeverWaitsForAStepAndItsCallsPrecedeTheNext() {
     lock.run(() -> {
-      CompletableFuture.runAsync(() -> {
-            lock.leave(() -> calls.add("left"));
-            lock.runOrLeave(() -> calls.add("tried"));
-          })
+      CompletableFuture.runAsync(
+              () -> {
+                lock.leave(() -> calls.add("left"));
+                lock.runOrLeave(() -> calls.add("tried"));
+              })
           .orTimeout(30, TimeUnit.SECONDS)
           .join();
       lock.run(() -> calls.add("within the step"));

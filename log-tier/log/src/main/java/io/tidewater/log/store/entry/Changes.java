@@ -98,18 +98,9 @@ public record Changes(
     return list == null ? List.of() : list;
   }
 
-  /** The same changes, after which no job gets a number below the given one. */
-  Changes usingUp(long sequencesBelow) {
+  Changes with(List<JobRef> otherStatuses, long otherNextSequence) {
     return new Changes(
-        statuses,
-        finished,
-        marks,
-        holders,
-        range,
-        Math.max(nextSequence, sequencesBelow),
-        outcomes,
-        fences,
-        notes);
+        otherStatuses, finished, marks, holders, range, otherNextSequence, outcomes, fences, notes);
   }
 
   /**

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.Arrays;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +49,9 @@ public final class EntryBuilder {
 
   /** Returns the entry, and starts the next. */
   public byte[] finish(Changes changes) {
-    var columns = new LogEntry.Columns(take(sequences), take(lengths), List.of());
-    byte[] entry = LogEntry.finish(bytes, columns, changes);
+    LogEntry.writeColumns(bytes, LogEntry.Columns.of(take(sequences), take(lengths), changes));
+    EntryChanges.write(bytes, changes);
+    byte[] entry = Arrays.copyOf(bytes.array(), size());
     bytes = (bytes.capacity() > RETAINED_BYTES_MAX ? Unpooled.buffer() : bytes.clear()).writeInt(0);
     return entry;
   }

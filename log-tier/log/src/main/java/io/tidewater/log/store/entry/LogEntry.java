@@ -1,6 +1,7 @@
 package io.tidewater.log.store.entry;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidewater.log.store.entry.JobRecords.Description;
 import io.tidewater.protocol.wire.Codec;
@@ -11,7 +12,6 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +23,44 @@ public final class LogEntry {
   static final int HAS_COLUMNS = Integer.MIN_VALUE;
 
   private static final Codec<Columns> COLUMNS = Codec.of(Columns.class);
-  private static final Codec<Changes> CHANGES = Codec.of(Changes.class);
 
   /**
    * An entry's jobs, in the order of their records.
    *
    * @param lengths of the whole records
    * @param descriptions only if the entry is {@linkplain #cut cut}
+   * @param restedOn in order, the records that an older job now rests on
+   * @param nextSequence that of its {@link Changes}
    */
-  public record Columns(long[] sequences, long[] lengths, List<Description> descriptions) {}
+  public record Columns(
+      long[] sequences,
+      long[] lengths,
+      List<Description> descriptions,
+      long[] restedOn,
+      long nextSequence) {
+    static Columns of(long[] sequences, long[] lengths, Changes changes) {
+      var restedOn = new LongArrayList();
+      for (JobRef job : changes.statuses()) {
+        if (job.isLaterPayload()) {
+          restedOn.addLong(job.sequence());
+        }
+      }
+      for (Note note : Objects.requireNonNullElse(changes.notes(), List.<Note>of())) {
+        if (note instanceof Note.Successor(long sequence)) {
+          restedOn.addLong(sequence);
+        }
+      }
+      long[] inOrder = restedOn.toLongArray();
+      Arrays.sort(inOrder);
+      return new Columns(sequences, lengths, List.of(), inOrder, changes.nextSequence());
+    }
+  }
 
   private final byte[] bytes;
   private final Columns columns;
   private final int[] offsets;
   private final int changesAt;
-  private @Nullable Changes changes;
+  private @Nullable EntryChanges changes;
 
   private LogEntry(byte[] bytes, Columns columns, int changesAt) {
     this.bytes = bytes;
@@ -52,12 +75,15 @@ public final class LogEntry {
 
   public static LogEntry of(byte[] bytes) {
     int at = EntryBuilder.recordsEnd(bytes);
-    ByteBuffer view = ByteBuffer.wrap(bytes);
-    if ((view.getInt(0) & HAS_COLUMNS) == 0) {
+    if (!hasColumns(bytes)) {
       return new LogEntry(bytes, columnsOfRecords(bytes), at);
     }
-    int changesAt = at + Integer.BYTES + view.getInt(at);
+    int changesAt = at + Integer.BYTES + ByteBuffer.wrap(bytes).getInt(at);
     return new LogEntry(bytes, COLUMNS.decode(bytes, at + Integer.BYTES, changesAt), changesAt);
+  }
+
+  private static boolean hasColumns(byte[] entry) {
+    return (ByteBuffer.wrap(entry).getInt(0) & HAS_COLUMNS) != 0;
   }
 
   private static Columns columnsOfRecords(byte[] entry) {
@@ -68,17 +94,18 @@ public final class LogEntry {
       sequences.addLong(JobRecords.sequenceAt(entry, at));
       lengths.addLong(JobRecords.lengthAt(entry, at));
     }
-    return new Columns(sequences.toLongArray(), lengths.toLongArray(), List.of());
+    Changes changes = EntryChanges.inOnePieceAt(entry, end).decode(_ -> true, 0);
+    return Columns.of(sequences.toLongArray(), lengths.toLongArray(), changes);
   }
 
-  /** Ends an entry whose records a heap buffer holds, from {@link EntryBuilder#RECORDS_AT} on. */
-  static byte[] finish(ByteBuf out, Columns columns, Changes changes) {
+  /**
+   * Goes on with an entry whose records a buffer holds, from {@link EntryBuilder#RECORDS_AT} on.
+   */
+  static void writeColumns(ByteBuf out, Columns columns) {
     int recordsEnd = out.writerIndex();
     out.setInt(0, recordsEnd | HAS_COLUMNS).writeInt(0);
     COLUMNS.write(out, columns);
     out.setInt(recordsEnd, out.writerIndex() - recordsEnd - Integer.BYTES);
-    CHANGES.write(out, changes);
-    return Arrays.copyOf(out.array(), out.writerIndex());
   }
 
   public byte[] bytes() {
@@ -86,8 +113,24 @@ public final class LogEntry {
   }
 
   public Changes changes() {
+    return changesToKeep(_ -> true);
+  }
+
+  /** The changes that a replica must apply, given which jobs have not gone since. */
+  public Changes changesToKeep(LongPredicate remains) {
+    return encodedChanges().decode(remains, columns.nextSequence());
+  }
+
+  public long[] finished() {
+    return encodedChanges().finished();
+  }
+
+  private EntryChanges encodedChanges() {
     if (changes == null) {
-      changes = CHANGES.decode(bytes, changesAt, bytes.length);
+      changes =
+          hasColumns(bytes)
+              ? EntryChanges.at(bytes, changesAt)
+              : EntryChanges.inOnePieceAt(bytes, changesAt);
     }
     return changes;
   }
@@ -130,33 +173,13 @@ public final class LogEntry {
   public int[] jobsToKeep(LongPredicate remains) {
     int[] kept = new int[jobs()];
     int count = 0;
-    LongHashSet restedOn = null;
     for (int job = 0; job < kept.length; job++) {
-      boolean isKept = remains.test(sequence(job));
-      if (!isKept) {
-        restedOn = restedOn != null ? restedOn : recordsRestedOn();
-        isKept = restedOn.contains(sequence(job));
-      }
-      if (isKept) {
+      if (remains.test(sequence(job))
+          || Arrays.binarySearch(columns.restedOn(), sequence(job)) >= 0) {
         kept[count++] = job;
       }
     }
     return count == kept.length ? kept : Arrays.copyOf(kept, count);
-  }
-
-  private LongHashSet recordsRestedOn() {
-    LongHashSet sequences = new LongHashSet(0);
-    for (JobRef job : changes().statuses()) {
-      if (job.isLaterPayload()) {
-        sequences.add(job.sequence());
-      }
-    }
-    for (Note note : Objects.requireNonNullElse(changes().notes(), List.<Note>of())) {
-      if (note instanceof Note.Successor(long sequence)) {
-        sequences.add(sequence);
-      }
-    }
-    return sequences;
   }
 
   /** The entry with only its {@link #jobsToKeep}. The others' numbers stay used. */
@@ -181,8 +204,16 @@ public final class LogEntry {
         new Columns(
             select(columns.sequences(), kept),
             select(columns.lengths(), kept),
-            withRecords ? List.of() : IntStream.of(kept).mapToObj(this::description).toList());
-    return finish(out, listed, changes().usingUp(lastSequence() + 1));
+            withRecords ? List.of() : IntStream.of(kept).mapToObj(this::description).toList(),
+            columns.restedOn(),
+            Math.max(columns.nextSequence(), lastSequence() + 1));
+    writeColumns(out, listed);
+    if (hasColumns(bytes)) {
+      out.writeBytes(bytes, changesAt, bytes.length - changesAt);
+    } else {
+      EntryChanges.write(out, changes());
+    }
+    return ByteBufUtil.getBytes(out);
   }
 
   private static long[] select(long[] column, int[] jobs) {

@@ -2,7 +2,14 @@ package io.tidewater.log.store.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.life.JobState;
+import io.tidewater.log.life.JobState.Leased;
+import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.life.Lease;
+import io.tidewater.log.life.Payload;
+import io.tidewater.log.life.Renewals;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.wire.Codec;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -59,6 +66,33 @@ class EntryBuilderTest {
             .array();
     assertSame(LogEntry.of(old), entry);
     assertThat(LogEntry.of(old).abridge(n -> n == 6)).isEqualTo(entryOf(8, 6));
+  }
+
+  @Test
+  void ofJobsThatHaveGoneOnlyTheLeasesThatStandAloneAreLeftOut() {
+    Waiting first = Waiting.until(1);
+    Payload replaced = new Payload(9L, null, null, false, null);
+    List<JobRef> statuses =
+        List.of(
+            jobIn(1, leased(first.payload())),
+            jobIn(2, leased(first.payload())),
+            jobIn(3, leased(replaced)),
+            jobIn(1, first));
+    LogEntry entry =
+        LogEntry.of(new EntryBuilder().finish(new Changes(statuses, new long[0], null, 0)));
+
+    assertThat(entry.changes().statuses()).isEqualTo(statuses);
+    assertThat(entry.changesToKeep(n -> n == 2).statuses()).isEqualTo(statuses.subList(1, 4));
+  }
+
+  private static Leased leased(Payload payload) {
+    return new Leased(
+        new Lease(7, 1_000, 500L), Renewals.NONE, null, Waiting.until(1).past(), payload);
+  }
+
+  private static JobRef jobIn(long sequence, JobState state) {
+    return new JobRef(
+        sequence, 0, new TypeName("q", "t"), 80, 1, Status.of(state), 0, 0, null, true);
   }
 
   private static void assertSame(LogEntry actual, LogEntry expected) {
