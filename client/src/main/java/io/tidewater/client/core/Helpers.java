@@ -42,7 +42,8 @@ final class Helpers implements Proxies {
     if (last != null
         && last.detours == detours
         && last.peer.equals(cluster.peer(last.peer.id))
-        && last.peer.isUsable()) {
+        && last.peer.isUsable()
+        && !last.peer.isCutOff()) {
       return last.peer;
     }
     Peer next = pick(null, detours % (CONNECTED_MAX + SPARES));
@@ -68,7 +69,8 @@ final class Helpers implements Proxies {
       if (helpers.size() < CONNECTED_MAX
           && !peer.equals(except)
           && peer.hasChannelFor(Call.Kind.PROMPT)
-          && peer.isSound()) {
+          && peer.isSound()
+          && !peer.isCutOff()) {
         helpers.add(peer);
       }
     }
@@ -92,6 +94,7 @@ final class Helpers implements Proxies {
         .map(member -> Objects.requireNonNull(cluster.peer(member.id())))
         .filter(Peer::isUsable)
         .limit(SPARES)
+        .sorted(Comparator.comparing(Peer::isCutOff))
         .toList();
   }
 }

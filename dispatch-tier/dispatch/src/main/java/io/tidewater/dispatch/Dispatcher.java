@@ -162,9 +162,10 @@ public final class Dispatcher implements Component {
     takers.admitBy(gate);
   }
 
-  /** While its node reaches no shard, it cannot know that a queue is empty. */
+  /** While its node reaches no shard, it can neither find a queue empty nor confirm an outcome. */
   public void setCutOff(boolean cutOff) {
     takers.setCutOff(cutOff);
+    sessions.setCutOff(cutOff);
   }
 
   /** Nor can it while its node misses some shard. That changes no answer to a probe. */

@@ -55,6 +55,7 @@ public final class Sessions {
   private Topology topology = new Topology(ClusterMap.NONE);
   private long inquiredAt = Nanos.NEVER;
   private long creditDividedAt = Nanos.NEVER;
+  private boolean cutOff;
 
   /** Every buffered job may start until then, at least. */
   private long allStartUntil = Long.MAX_VALUE;
@@ -137,6 +138,11 @@ public final class Sessions {
         intake.evictBuffered(session, now);
       }
     }
+  }
+
+  /** A silent shard is then not merely between leaders, so its workers need not wait for it. */
+  public void setCutOff(boolean cutOff) {
+    this.cutOff = cutOff;
   }
 
   public void tick(long now) {
@@ -331,6 +337,9 @@ public final class Sessions {
     }
     if (session.inRound() && now - session.heardAt() >= SILENCE) {
       endRound(session, now);
+    }
+    if (cutOff && !session.inRound()) {
+      session.loseTouch();
     }
   }
 

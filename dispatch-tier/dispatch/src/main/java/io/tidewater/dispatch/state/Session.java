@@ -55,6 +55,7 @@ public final class Session {
   private int openLists;
 
   private boolean inRound;
+  private boolean lostTouch;
   private boolean closed;
   private boolean recalled;
   private boolean startLeaseCameLate;
@@ -177,6 +178,7 @@ public final class Session {
     demandNumber = 0;
     confirmsFeeds = true;
     inRound = true;
+    lostTouch = false;
     closed = false;
     recalled = false;
     missedTypes = false;
@@ -286,7 +288,12 @@ public final class Session {
   }
 
   public boolean isOutOfTouch(long now) {
-    return now - heardAt > OUT_OF_TOUCH;
+    return lostTouch || now - heardAt > OUT_OF_TOUCH;
+  }
+
+  /** It is out of touch until its next round, however short the silence has been. */
+  public void loseTouch() {
+    lostTouch = true;
   }
 
   public void hold(TypeName type) {

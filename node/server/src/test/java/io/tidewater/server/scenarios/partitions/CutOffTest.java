@@ -182,9 +182,6 @@ class CutOffTest {
 
   /** Until then the job keeps its permit, and its lease is running out. */
   @Test
-  @ExpectedToFail(
-      value = "cut-off-dispatcher-holds-outcomes",
-      withExceptions = AssertionError.class)
   void aCutOffDispatcherSendsItsWorkersOnWithTheirOutcomes() {
     SmallCluster cluster = new SmallCluster(1);
     cluster.world.runFor(5_000);
