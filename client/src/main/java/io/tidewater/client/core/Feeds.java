@@ -24,10 +24,6 @@ final class Feeds {
   private static final long RETRY_MILLIS = 200;
   private static final long RETRY_WHEN_FULL_MILLIS = 5_000;
   private static final long LULL_MILLIS = LongRuns.MILLIS_MIN;
-
-  /** A gap this long is news after a steady flow, in which gaps are a tenth of it or less. */
-  private static final long STOP_MILLIS = 300;
-
   private static final long RATION_MILLIS = 1_000;
   private static final long RATION_REVIEW_MILLIS = 10;
 
@@ -64,7 +60,6 @@ final class Feeds {
   private final Scheduler.Alarm retry;
   private final Scheduler.Alarm rationReview;
   private final Scheduler.Alarm lull;
-  private final Scheduler.Alarm flowStop;
   private final List<Feed> feeds = new ArrayList<>();
 
   /**
@@ -83,7 +78,6 @@ final class Feeds {
   private int home;
   private int source;
   private long deliveredAtMillis;
-  private double usualGapMillis = LULL_MILLIS;
   private @Nullable Announcement announcement;
   private boolean stopping;
   private boolean forgotten;
@@ -101,7 +95,6 @@ final class Feeds {
           reconcile();
         });
     lull = cluster.scheduler.alarm(this::checkLull);
-    flowStop = cluster.scheduler.alarm(this::checkFlow);
     rationReview =
         cluster.scheduler.alarm(() -> {
           rationed.values().removeIf(until -> until <= cluster.scheduler.now());
@@ -222,41 +215,9 @@ final class Feeds {
     if (cluster.scheduler.now() < deliveredAtMillis + LULL_MILLIS) {
       lull.ringBy(deliveredAtMillis + LULL_MILLIS);
     } else {
-      probeSource();
-    }
-  }
-
-  /**
-   * A worker that is owed no answer would otherwise sit at a frozen dispatcher for a whole lull.
-   */
-  private void checkFlow() {
-    if (cluster.scheduler.now() < deliveredAtMillis + STOP_MILLIS) {
-      flowStop.ringBy(deliveredAtMillis + STOP_MILLIS);
-    } else if (isFlowSteady()) {
-      probeSource();
-    }
-  }
-
-  private boolean isFlowSteady() {
-    return 10 * usualGapMillis <= STOP_MILLIS;
-  }
-
-  private void probeSource() {
-    feeds.stream().filter(feed -> feed.peer.id == source).forEach(feed -> feed.peer.probeIfQuiet());
-  }
-
-  /**
-   * Under a limit a worker is mostly idle, so nothing else shows it that the flow has stopped.
-   * Elsewhere a sudden gap is usually overload, to which probes would only add.
-   */
-  private void noteDelivery(String type) {
-    long now = cluster.scheduler.now();
-    usualGapMillis +=
-        (Math.max(0, Math.min(now - deliveredAtMillis, LULL_MILLIS)) - usualGapMillis) / 16;
-    deliveredAtMillis = now;
-    lull.ringWithin(LULL_MILLIS);
-    if (isFlowSteady() && !cluster.topology().limitsOf(demand.queue(), type).isEmpty()) {
-      flowStop.ringWithin(STOP_MILLIS);
+      feeds.stream()
+          .filter(feed -> feed.peer.id == source)
+          .forEach(feed -> feed.peer.probeIfQuiet());
     }
   }
 
@@ -274,7 +235,6 @@ final class Feeds {
     stopping = true;
     retry.cancel();
     lull.cancel();
-    flowStop.cancel();
     rationReview.cancel();
     reconcile();
     feeds.forEach(feed -> feed.peer.probe());
@@ -414,7 +374,8 @@ final class Feeds {
         }
         cluster.sources().jobsCameFrom(peer.id);
         owner.delivered(got, Freshness.ofDelivery(replySentAtMillis()));
-        noteDelivery(got.jobs().get(0).job().type());
+        deliveredAtMillis = cluster.scheduler.now();
+        lull.ringWithin(LULL_MILLIS);
         boolean first = !hasDelivered;
         hasDelivered = true;
         if (first && shared) {

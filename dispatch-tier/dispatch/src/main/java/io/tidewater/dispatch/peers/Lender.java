@@ -118,6 +118,7 @@ public final class Lender {
    */
   public void topologyChanged(Topology next, long now) {
     for (JobQueue queue : catalog.queues()) {
+      tellOfMoveAtStandby(queue, next);
       List<Taker> polls =
           queue.pools().values().stream()
               .filter(pool -> pool.key().polled())
@@ -131,6 +132,24 @@ public final class Lender {
               takers.dismiss(poll, new Refusal.Redirect(poll.id(), peers.first(), version), now));
         }
       }
+    }
+  }
+
+  /**
+   * A narrow queue's workers watch the map at its dispatcher. If that has frozen, an idle one would
+   * not learn until its next probe that the queue has gone to a third node.
+   */
+  private void tellOfMoveAtStandby(JobQueue queue, Topology next) {
+    Peers before = queue.peers();
+    if (queue.pools().isEmpty() || before.wide() || before.first() == self) {
+      return;
+    }
+    int first = Peers.of(next, queue.name()).first();
+    if (first != before.first() && first != self) {
+      queue.pools().values().stream()
+          .filter(pool -> !pool.key().polled())
+          .flatMap(pool -> pool.takers().stream())
+          .forEach(taker -> taker.worker().link().send(new WorkerReply.Recheck(0, self)));
     }
   }
 

@@ -491,13 +491,15 @@ final class QueueAccount {
           host.topology().widthOf(queue));
     }
     Rivals rivals = rivalsOf(holder, want, turns);
+    // Starts that lie at a dispatcher with no jobs, as after a seat's move, count against the rate.
+    boolean takes = want.inUse() && (want.demand() > 0 || rivals.takers() == 1);
     return bucket.take(
         rate,
         holder.id,
         want,
         rivals.handedOut(),
         rivals.ahead(),
-        want.inUse() ? rivals.takers() : 0,
+        takes ? rivals.takers() : 0,
         now);
   }
 
