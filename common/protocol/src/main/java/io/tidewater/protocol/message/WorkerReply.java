@@ -66,7 +66,8 @@ public sealed interface WorkerReply extends Reply {
 
   /**
    * Answers no request. Another of the queue's dispatchers has restarted, so an idle connection to
-   * it may be dead without the worker knowing. Or the sender's own node is cut off, or is back, or has a map in which the queue has moved.
+   * it may be dead without the worker knowing. Or the sender's own node is cut off, or is back, or
+   * has a map in which the queue has moved.
    */
   @Tag(43)
   record Recheck(long requestId, int node) implements WorkerReply {}

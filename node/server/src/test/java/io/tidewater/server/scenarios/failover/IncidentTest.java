@@ -3,12 +3,14 @@ package io.tidewater.server.scenarios.failover;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.NodeStats.Cause;
+import io.tidewater.protocol.Seating.Seat;
 import io.tidewater.world.Host;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes fail and return while 700 of 4,000 types are slow. Runs 3; {@code -Dnodes=27} is slow. */
 class IncidentTest {
@@ -27,11 +29,10 @@ class IncidentTest {
     incident.nodes.get(1).crash();
     assertWithin(1_000, "a kill", incident.runFor(2_000));
     incident.nodes.get(1).start();
-    assertWithin(1_000, "its return", incident.runFor(9_000));
-    for (int step = 0; isHandingOver(incident); step++) {
-      assertThat(step).as("a hand-over's two steps take a second").isLessThan(10);
-      assertWithin(1_000, "its return", incident.runFor(100));
-    }
+    assertWithin(1_000, "its return", incident.runFor(9_300));
+    assertThat(seatsOf(incident))
+        .anyMatch(seat -> seat.dispatcher() == 2)
+        .allMatch(seat -> seat.partner() == 0);
     // A type has a cause only once one of its jobs has waited there.
     assertWithin(1_000, "its return", incident.runFor(500));
     assertThat(slowTypesAt(incident, 1)).isGreaterThan(slowTypesAt(incident, 2) * 3 / 4);
@@ -40,6 +41,26 @@ class IncidentTest {
     assertWithin(1_500, "a cut", incident.runFor(3_000));
     incident.world.network().heal();
     assertWithin(1_000, "its end", incident.runFor(8_000));
+  }
+
+  @ParameterizedTest(name = "the node that takes the seat: {0}")
+  @ValueSource(booleans = {true, false})
+  void healthyJobsStayPromptIfANodeIsCutOffAmidAHandOver(boolean cutsTaker) throws IOException {
+    var incident = new Incident(0, NODES);
+    incident.runFor(5_000);
+    incident.nodes.get(1).crash();
+    incident.runFor(1_000);
+    incident.nodes.get(1).start();
+    incident.world.await(
+        "node 2 gets jobs",
+        () -> seatsOf(incident).stream().anyMatch(seat -> seat.former() != 0),
+        12_000);
+    Seat moving =
+        seatsOf(incident).stream().filter(seat -> seat.former() != 0).findFirst().orElseThrow();
+
+    incident.cutOff(List.of(cutsTaker ? moving.dispatcher() : moving.former()));
+
+    assertWithin(1_500, "a cut", incident.runFor(3_000));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -56,9 +77,8 @@ class IncidentTest {
     assertWithin(1_500, "the workers' pause", incident.runFor(3_000));
   }
 
-  private static boolean isHandingOver(Incident incident) {
-    var seating = incident.nodes.get(1).program().node().topology().seatingOf(Incident.QUEUE);
-    return seating.seats().stream().anyMatch(seat -> seat.next() != 0 || seat.former() != 0);
+  private static List<Seat> seatsOf(Incident incident) {
+    return incident.nodes.get(1).program().node().topology().seatingOf(Incident.QUEUE).seats();
   }
 
   private static long slowTypesAt(Incident incident, int index) {
