@@ -42,6 +42,24 @@ On real nodes, a merge of a backup that was taken under load left batches waitin
 It now sends the completions, last. That can advance a batch that the cluster already has, but only by a part that did complete.
 To fold them into the final jobs' bitmaps would have kept the rule whole, but needs Roaring in the client. To merge them as letters needs their payloads, and runs them again.
 
+## Chains in a backup
+
+An export read on to every follow-up, as it does for a redriven job. So it could hold a step and what that made. From reading, it had two more faults: a step with an order key that completed after the reading was taken out with its follow-ups unread, and steady chains could keep the export from ending.
+
+| Option, all but the last from reading | Against it |
+|---|---|
+| The restore removes a step when it meets a marker | It breaks an order key's line, and an import only adds |
+| The reader remembers every key that it copied | A temporary file of gigabytes, and a look-up for each job |
+| Keep each completed step, and export it as waiting | It loses a replaced payload, and a step would run again ahead of finished jobs of its key |
+| Keep a marker for every step, and follow them all | The disk grows with the chains' rate, and an endless chain is never caught |
+| Keep the steps from before the hold as markers, and their follow-ups whole | Chosen. Disk and time are bounded by what was there when the backup began |
+
+A follow-up that is made, dies and is redriven within one backup is taken whatever its step, so it can still be there beside that step.
+
+A repeated completion was answered from one bit, with IDs worked out from the repeat's own follow-ups. A count would have made the IDs right but not the handles, so each lease now has 32 bits of digest. They have a table of their own, as among the recent outcomes they would take sixteen times the room and push those out.
+
+A salvage now replays the old tables, and asks each row for its records. A backup does not: `EndsOwed` may be confirmed between the reading of a final job and that of its part's shard, so the hold must still wait for them.
+
 ## What is left
 
 The model judges batches and chains from the simulator's histories, and its own scripts have none. Neither knows `max_delay_ms`.

@@ -54,4 +54,4 @@ In one run with TLS and roles that had only the manual's rights, a relay was kil
 Two more runs checked what handlers got against a ledger that was written in the same transactions. They had TLS, tokens, two relays, and three nodes that grew to five, so that 3 shards split into 10.
 They took 9 kills of a node, 10 of a relay and 12 of PostgreSQL, and froze a relay and a node twice each. The second had `synchronous_commit = off` and serializable transactions as the database's defaults.
 Of 396,622 valid rows none was lost, and no rolled-back one ran. None of the 288,082 for plain handlers ran twice, and none of the 28,532 with order keys out of turn. The rest went to bulk handlers in five languages, which repeated 103 runs.
-A relay that was cut off from the cluster, while the other met a quota with its claim, made no second job when it came back. A change of the token's rights [does](bugs/outbox-resend-without-right.md).
+A relay that was cut off from the cluster, while the other met a quota with its claim, made no second job when it came back. A change of the token's rights [did](bugs/outbox-resend-without-right.md).

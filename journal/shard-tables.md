@@ -14,7 +14,7 @@ Every such row is a `Note`, and `ShardTables` lists the tables that take them. A
 |---|---|---|
 | What is a row? | A typed record in a sealed family | Table, key and bytes. Marks, outcomes and fences merge with what is there, so each table would have decoded them again, on the hottest path |
 | How is it stored? | As before. `Changes.withNotes` puts four kinds into their old components | One list. A node must store nothing new until the format is raised, so the old form would have stayed beside it |
-| Do backups and salvage loop over the list? | No | Every row of `kinds-of-state.txt` for a table says `dropped` or `anew` there, so that loop would have had nothing to carry |
+| Do backups and salvage loop over the list? | Not at first. Salvage [has since](batches.md#chains-in-a-backup) | Every row of `kinds-of-state.txt` for a table says `dropped` or `anew` there, so that loop would have had nothing to carry |
 | Is there a table on disk? | No | A split repeats its walk while the range is frozen, and so needs "changed since" for each row. Jobs' statuses have that, so large state is kept as statuses |
 
 `ChangesInParts` went, since `PageInParts` now divides all notes alike.

@@ -302,7 +302,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A merge ran a schedule's ticks a second time](merge-reruns-remembered-ticks.md)
 - [A merge ran a finished job again if its payload had been replaced](merge-reruns-replaced-job.md)
 - [A merge brings back a redriven job that has finished](merge-returns-redriven-job.md)
-- [A merge can show an older job's result](merge-shows-older-result.md)
+- [A merge could show an older job's result](merge-shows-older-result.md)
 - [A merge skipped jobs that were purged before the format was raised](merge-skips-jobs-purged-before-format-4.md)
 - [A merge left out purged jobs that had been redriven or moved](merge-skips-moved-then-purged.md)
 - [A merge skipped jobs that had been purged after a partial restore](merge-skips-purged-jobs.md)
@@ -352,7 +352,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A backlog behind an order key had an age of zero](ordered-backlog-shows-no-age.md)
 - [An ordered job could start after its expiry](ordered-job-starts-after-expiry.md)
 - [Ordered jobs passed a queue's quota](ordered-jobs-pass-queue-quota.md)
-- [Open: an outbox row makes two jobs if it is resent while the relay lacks the right](outbox-resend-without-right.md)
+- [An outbox row made two jobs if it was resent while the relay lacked the right](outbox-resend-without-right.md)
 - [A job of over a quarter of dispatch memory waits beside an idle worker](outsize-job-waits-for-room.md)
 - [In a lasting overload, workers dialled their witnesses again and again](overload-redials-witnesses.md)
 - [Under lasting overload, jobs were saved after their callers gave up](overload-saves-given-up-jobs.md)
@@ -625,7 +625,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After a salvage, every past tick made its job again](ticks-after-salvage.md)
 - [Thousands of ticks a second fell ever further behind](ticks-fall-behind.md)
 - [The simulator wanted a schedule's ticks while dead letters filled the disks](ticks-wait-for-room.md)
-- [After cluster time is set back, a backlog has no age, and can stall](time-set-back-hides-backlog.md)
+- [After cluster time is set back, a backlog had no age, and could stall](time-set-back-hides-backlog.md)
 - [A client's timeout did not bound a call](timeout-does-not-bound-call.md)
 - [An enqueue that timed out unsent was a refusal](timeout-is-a-refusal.md)
 - [Clients with TLS settings sent their token in clear](tls-option-ignored.md)

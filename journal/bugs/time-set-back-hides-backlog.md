@@ -1,6 +1,6 @@
-# After cluster time is set back, a backlog has no age, and can stall
+# After cluster time is set back, a backlog had no age, and could stall
 
-**Open. Found by** an independent, model-run test on a real node, whose clock was stepped back an hour and then accepted.
+**Fixed. Found by** an independent, model-run test on a real node, whose clock was stepped back an hour and then accepted.
 
 **How it showed.** 116 jobs that no worker took had no age, and the dashboard said "Keeping up". The second job of an order key counted as delayed once its turn came. An open dashboard kept its old incidents and showed no rates.
 
@@ -11,7 +11,7 @@
 **Narrowed.** The client refuses to set the time back while any job is due or running, or while the counts are incomplete. At first only the command did, and `--force` overrode it, as a cluster that started far ahead may never be empty.
 But that is just the cluster whose jobs would then stall for longest, and a gap does no such harm. So the option is gone, and Java's `acceptClocks` makes the check too. A node cannot, as it accepts the clocks without the control group.
 
-**What is left.** A job that is saved or falls due between the count and the step, which is a round trip, and that no worker then takes. Its age is too low, and it can stall.
+**What that left.** A job that is saved or falls due between the count and the step, which is a round trip, and that no worker then takes. Its age is too low, and it can stall.
 
 **A second attempt that failed** marked a type's age as unknown where the statistics date its oldest due job in the future. But `Lane.oldestDueAtMillis` reports no such date, so nothing was marked. If it did, the mark would still end when the job's time came round again.
 Calling every age from before the step's old time unknown would be exact, but would hide the ages of a cluster that was a year ahead for a year.
@@ -38,4 +38,7 @@ The last could be mended in the same way. The others need a stored mark of which
 | Close such a gap by running cluster time at half speed | Every wait doubles meanwhile, and a cluster that started a year ahead would need two |
 | Rewrite every job's times | A pass over the whole backlog, which must survive failovers and splits |
 
-**Tests.** Two of `TimeSetBackTest` are expected to fail. `AcceptClocksTest` has the rule for the refusal.
+**The last fix** removes the race, and leaves the ages alone. `ClockStep` closes the cluster as a restore does, waits out the second that counts may lag, counts, steps, waits until every node that answers has followed, and opens it.
+A step back therefore needs the control group, which a step forward still does not. A bare `AcceptClocks` request, which no released command of this format sends, still steps at once: `StaleTest` relies on that.
+
+**Tests.** `ClockStepTest` replaces the two of `TimeSetBackTest` that stood for a job saved in the gap. `AcceptClocksTest` has the rule for the refusal.
