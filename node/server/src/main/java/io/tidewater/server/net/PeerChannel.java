@@ -1,7 +1,6 @@
 package io.tidewater.server.net;
 
 import io.tidewater.consensus.ConsensusMessage;
-import io.tidewater.control.ControlMessage;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.server.node.RouteMessage;
 import io.tidewater.transport.Connection;
@@ -17,8 +16,6 @@ final class PeerChannel {
   private static final long REDIAL_MILLIS_MAX = 500;
   private static final long IDLE_MILLIS_MAX = 60_000;
   private static final int MESSAGES_WHILE_DIALLING_MAX = 512;
-  private static final Message PADDING = new RouteMessage.Padding(new byte[9_216]);
-  private static final long PADDING_GAP_MILLIS = 4_000;
 
   private final Peers peers;
   private final Peers.Peer peer;
@@ -29,7 +26,7 @@ final class PeerChannel {
   private long usedAtMillis;
   private long redialAtMillis;
   private long redialMillis;
-  private long padAtMillis;
+  private Padder padder = new Padder();
 
   PeerChannel(Peers peers, Peers.Peer peer, Message.Traffic traffic) {
     this.peers = peers;
@@ -44,17 +41,14 @@ final class PeerChannel {
         && (current.isOpen()
             ? peers.hasRoomBehind(current.unsentBytes())
             : sentWhileDialling++ < MESSAGES_WHILE_DIALLING_MAX)) {
-      if (vouchesForLink(message) && nowMillis >= padAtMillis) {
-        padAtMillis = nowMillis + PADDING_GAP_MILLIS;
-        current.send(PADDING);
-      }
-      current.send(message);
+      padder.send(current, message, nowMillis);
     }
   }
 
-  /** A leader that no large enqueue reaches has nothing to commit, and would never find out. */
-  private static boolean vouchesForLink(Message message) {
-    return message instanceof ConsensusMessage.Urgent || message instanceof ControlMessage.Echo;
+  /** Keeps it dialled, as its end shows that the node has died. Returns whether it is open. */
+  boolean standBy(long nowMillis) {
+    Connection current = dial(nowMillis);
+    return current != null && current.isOpen();
   }
 
   /** The present connection, or a new one if it is time to try. */
@@ -68,7 +62,7 @@ final class PeerChannel {
     }
     if (address != null && connection == null && nowMillis >= redialAtMillis) {
       sentWhileDialling = 0;
-      padAtMillis = Long.MIN_VALUE;
+      padder = new Padder();
       connection = peers.connect(peer.id, address, traffic, new Events());
     }
     return connection;
@@ -108,7 +102,7 @@ final class PeerChannel {
     }
   }
 
-  /** Each node dials its own connections, so only a dismissal comes back on them. */
+  /** Each node dials its own connections, so only acknowledgements or a dismissal come back. */
   private final class Events implements Receiver {
     @Override
     public void opened(Connection which) {
@@ -121,11 +115,15 @@ final class PeerChannel {
     @Override
     public void received(Connection which, List<Message> messages, int bytes) {
       for (Message message : messages) {
-        if (message instanceof ConsensusMessage word && word.messages().isEmpty()) {
-          peers.deliver(peer.id, word, () -> {});
+        if (WayBack.carries(message)) {
+          peers.deliver(peer.id, message, () -> {});
+        } else if (!(message instanceof RouteMessage.Padding)) {
+          if (message instanceof ConsensusMessage word && word.messages().isEmpty()) {
+            peers.deliver(peer.id, word, () -> {});
+          }
+          which.close();
         }
       }
-      which.close();
     }
 
     @Override

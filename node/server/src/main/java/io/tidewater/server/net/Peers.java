@@ -23,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,8 @@ public final class Peers implements Network {
   private final String secret;
   private final long unsentBytesMax;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
-  private long nowMillis;
+  private final Map<Integer, WayBack> waysBack = new ConcurrentHashMap<>();
+  private volatile long nowMillis;
   private long unsentBytes;
   private long ticks;
 
@@ -93,10 +95,14 @@ public final class Peers implements Network {
   }
 
   private synchronized void sendToPeer(int node, Message message) {
-    peers
-        .computeIfAbsent(node, (int id) -> new Peer(id))
-        .channel(message.traffic())
-        .send(message, nowMillis);
+    PeerChannel channel =
+        peers.computeIfAbsent(node, (int id) -> new Peer(id)).channel(message.traffic());
+    WayBack way = WayBack.carries(message) ? waysBack.get(node) : null;
+    if (way != null && way.isUsable(nowMillis) && channel.standBy(nowMillis)) {
+      way.padder.send(way.connection, message, nowMillis);
+    } else {
+      channel.send(message, nowMillis);
+    }
   }
 
   void deliver(int from, Message message, Runnable handled) {
@@ -146,6 +152,7 @@ public final class Peers implements Network {
     return new Receiver() {
       private long unhandledBytes;
       private @Nullable String address;
+      private @Nullable WayBack wayBack;
 
       @Override
       public void opened(Connection connection) {
@@ -173,9 +180,19 @@ public final class Peers implements Network {
             if (message instanceof ConsensusMessage.Urgent urgent && !urgent.acknowledges()) {
               log.loop().execute(() -> dismissals.of(from, urgent).ifPresent(connection::send));
             }
-            deliver(from, address == null ? message : book.screen(from, address, message), handled);
+            Message screened = address == null ? message : book.screen(from, address, message);
+            if (screened instanceof ConsensusMessage.Replication) {
+              noteEntriesOn(connection);
+            }
+            deliver(from, screened, handled);
           }
         }
+      }
+
+      private void noteEntriesOn(Connection connection) {
+        wayBack = wayBack == null ? new WayBack(connection) : wayBack;
+        wayBack.heard(nowMillis);
+        waysBack.put(from, wayBack);
       }
 
       private synchronized void account(Connection connection, int bytes) {
@@ -185,6 +202,9 @@ public final class Peers implements Network {
 
       @Override
       public void closed(Connection connection, TransportException cause) {
+        if (wayBack != null) {
+          waysBack.remove(from, wayBack);
+        }
         LOG.debug("Node {} no longer sends on one connection: {}", from, cause.getMessage());
       }
     };
