@@ -21,3 +21,13 @@ Found by reading. A pull dropped a job that had changed while it was read. With 
 **Fix.** A pull keeps the payloads that its jobs are given meanwhile, up to its own size, and sends the newest. `EditedJobTest.itStartsThoughEditsComeFasterThanItCanBeRead` shows it.
 
 Among busy workers such a job is still away for part of the time, so it can miss some turns. Replacing it in the dispatcher's buffer would need credit for each edit, and was not built.
+
+## Again, behind young jobs
+
+The same reproduction failed at 078c51e7: the job ran after 71 later ones, and not at all after 110, against none on 18d105af.
+
+**Cause.** Each shard [streams its young jobs](../young-jobs.md) in one run, and the dispatcher put each run at the end of its line. A slow worker then ran all of one shard's jobs before another's older ones. The edited job looked for its place only within the last run.
+
+**Fix.** Pushed jobs are merged by due time. The search begins at the job that was merged last, so a run takes one pass. Merging only pushed jobs was not enough, as pulls arrive between the runs.
+
+**Test.** `EditedJobTest.itAndTheOthersKeepTheirOrderWhenShardsSendYoungJobsInRuns`.

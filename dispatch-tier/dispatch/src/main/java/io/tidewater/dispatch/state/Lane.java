@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One priority of a type: its backlog, and its buffered jobs. Those stand in order of arrival,
+ * One priority of a type: its backlog, and its buffered jobs. Those stand roughly by due time,
  * except that tenants take turns, and that jobs which were given up or lost go first.
  */
 public final class Lane {
@@ -29,6 +29,9 @@ public final class Lane {
 
   /** The last of those that were put first because they have returned. */
   private @Nullable BufferedJob lastReturned;
+
+  /** Where the search for the next job's place begins, so that a run is merged in one pass. */
+  private @Nullable BufferedJob lastMerged;
 
   /** Null until two tenants have jobs here at once. */
   private @Nullable Rounds rounds;
@@ -143,7 +146,9 @@ public final class Lane {
     BufferedJob before =
         goesFirst
             ? lastReturned
-            : rounds == null || failing ? placeByTime(job, failing) : rounds.add(job);
+            : failing
+                ? placeWhileFailing(job)
+                : rounds == null ? placeByTime(job) : rounds.add(job);
     BufferedJob after = before == null ? oldest : before.newer();
     job.linkBetween(before, after);
     oldest = before == null ? job : oldest;
@@ -157,18 +162,42 @@ public final class Lane {
     }
   }
 
-  /** The job that it is to follow. */
-  private @Nullable BufferedJob placeByTime(BufferedJob job, boolean failing) {
-    // While the breaker is open, the jobs that may pass it must stand first.
-    BufferedJob before = failing && job.isRetry() ? null : newest;
-    // A job that went back for its new payload takes its place again.
-    boolean isReplaced = job.relayed().job().version() != null;
-    while (before != null
-        && (failing ? !before.isRetry() : isReplaced)
-        && before.dueAt() > job.dueAt()) {
+  /** While the breaker is open, the jobs that may pass it must stand first. */
+  private @Nullable BufferedJob placeWhileFailing(BufferedJob job) {
+    BufferedJob before = job.isRetry() ? null : newest;
+    while (before != null && !before.isRetry() && before.dueAt() > job.dueAt()) {
       before = before.older();
     }
     return before;
+  }
+
+  /**
+   * The job that it is to follow. Each shard sends its young jobs in one run, which is merged with
+   * the others' and with pulled jobs here. Pulls alone are already made oldest first. A job that
+   * went back for its new payload takes its place again.
+   */
+  private @Nullable BufferedJob placeByTime(BufferedJob job) {
+    boolean isReplaced = job.relayed().job().version() != null;
+    if (newest == null
+        || !isDueAfter(newest, job)
+        || (job.pulled() && newest.pulled() && !isReplaced)) {
+      return newest;
+    }
+    BufferedJob before = Objects.requireNonNullElse(lastMerged, newest);
+    while (before != null && before != lastReturned && isDueAfter(before, job)) {
+      before = before.older();
+    }
+    BufferedJob after = before == null ? oldest : before.newer();
+    for (; after != null && !isDueAfter(after, job); after = after.newer()) {
+      before = after;
+    }
+    job.standBefore(Objects.requireNonNullElse(after, job));
+    lastMerged = job;
+    return before;
+  }
+
+  private static boolean isDueAfter(BufferedJob one, BufferedJob other) {
+    return one.relayed().dueAtMillis() > other.relayed().dueAtMillis();
   }
 
   void remove(BufferedJob job) {
@@ -178,6 +207,7 @@ public final class Lane {
     oldest = job.older() == null ? job.newer() : oldest;
     newest = job.newer() == null ? job.older() : newest;
     lastReturned = job == lastReturned ? job.older() : lastReturned;
+    lastMerged = job == lastMerged ? job.newer() : lastMerged;
     job.unlink();
     buffered--;
     scouts -= job.isScout() ? 1 : 0;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,23 @@ class EditedJobTest {
       }
     }
     assertThat(ranBefore).isLessThan(40);
+  }
+
+  @Test
+  void itAndTheOthersKeepTheirOrderWhenShardsSendYoungJobsInRuns() {
+    List<JobKey> enqueued = new ArrayList<>();
+    for (int i = 0; i < 45; i++) {
+      cluster.enqueue("job" + i);
+      enqueued.add(cluster.lookUp("job" + i).getFirst().key());
+    }
+
+    // The first poll takes the first job that reaches the dispatcher, from whichever shard.
+    enqueued.remove(runOne().key());
+    edit("job9", 100);
+    cluster.world.runFor(100);
+
+    assertThat(Stream.generate(() -> runOne().key()).limit(enqueued.size()))
+        .containsExactlyElementsOf(enqueued);
   }
 
   @Test
