@@ -150,12 +150,12 @@ public final class DigestMachine implements StateMachine {
     return index <= group.storedIndex() && !owed.contains(index);
   }
 
-  /** Pays only when it must, which is the worst that a machine may do. */
   /** Drops what a leader's clock has of its own. */
   private long inWorldTime(long monotonicMillis) {
     return cluster.world.nowMillis() - (platform.clock().monotonicMillis() - monotonicMillis);
   }
 
+  /** Pays only when it must, which is the worst that a machine may do. */
   void tick() {
     if (leading && group.followedAtMillis() != Group.NEVER) {
       cluster.history(id).wasFollowed(group.term(), inWorldTime(group.followedAtMillis()));

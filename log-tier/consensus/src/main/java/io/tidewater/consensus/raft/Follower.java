@@ -209,12 +209,12 @@ final class Follower {
       behind = true;
       commitAtLastHeartbeat = Long.MAX_VALUE;
     }
-    leader = from;
-    round = Math.max(round, leaderRound);
-    stamp = Math.max(stamp, leaderStamp);
     if (leaderStamp > 0) {
       replica.lastFollowed().renew();
     }
+    leader = from;
+    round = Math.max(round, leaderRound);
+    stamp = Math.max(stamp, leaderStamp);
     replica.election().heardFrom(from, quiet);
     return replica.recovery().isSettled() && !contradicted && !hasDiverged();
   }
