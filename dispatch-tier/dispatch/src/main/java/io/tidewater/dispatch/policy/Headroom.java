@@ -15,6 +15,9 @@ final class Headroom<D extends Demand> {
   /** A healthy type's late jobs hardly ever add up to this much suspicion. */
   private static final int SUSPICION_MAX = 32;
 
+  /** A backlog that is older than this was not left by a failover or a pause. */
+  private static final long STALL_MAX = 3 * LASTING;
+
   private final Slots slots;
   private final Shares shares;
   private final RunningJobs<D> running;
@@ -68,9 +71,12 @@ final class Headroom<D extends Demand> {
     return switch (tier) {
       case PROVEN -> true;
       case UNTRIED -> free > floor && (free > 1 || flows == 1 || mayTakeLastSlot(flow, now));
-      case CATCHING_UP ->
-          free > ((flow.conduct().isLong() || held(tier) >= shares.assured()) ? reserve : floor)
-              && running.in(tier) < shares.half();
+      case CATCHING_UP -> {
+        // The reserve has grown for the healthy types that a stall held up, and this may be one.
+        int beyondAssured = flow.demand().waitedFor(now) < STALL_MAX ? least : reserve;
+        int kept = held(tier) < shares.assured() ? floor : beyondAssured;
+        yield free > (flow.conduct().isLong() ? reserve : kept) && running.in(tier) < shares.half();
+      }
       case LONG -> free > least;
       case TRIAL ->
           free > least
