@@ -16,7 +16,10 @@ type Config struct {
 	Servers []string
 	// Token is the secret of a token, where the cluster has tokens.
 	Token string
-	// TLS names the authority that signed the nodes' certificates. With it, nothing is sent in clear.
+	// CAFile has the authority that signed the nodes' certificates. Each new connection reads it again.
+	// With it, nothing is sent in clear.
+	CAFile string
+	// TLS can name that authority instead, or add to CAFile. With it too, nothing is sent in clear.
 	TLS *tls.Config
 	// Timeout is how long an enqueue is tried, unless its context ends sooner. The default is a minute.
 	Timeout time.Duration

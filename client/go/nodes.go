@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -78,8 +79,17 @@ func newNodes(config Config) (*nodes, *Error) {
 	if strings.IndexFunc(config.Token, func(r rune) bool { return r < ' ' || r > '~' }) >= 0 {
 		return nil, invalid("Token must be printable ASCII")
 	}
+	var dialTLS func(context.Context, string, string) (net.Conn, error)
+	if config.CAFile != "" {
+		file, err := newAuthorityFile(config.CAFile, config.TLS)
+		if err != nil {
+			return nil, err
+		}
+		dialTLS = file.dial
+	}
 	n := &nodes{token: config.Token, http: &http.Client{
 		Transport: &http.Transport{
+			DialTLSContext:      dialTLS,
 			TLSClientConfig:     config.TLS.Clone(),
 			TLSHandshakeTimeout: replyTimeMax,
 			// This turns HTTP/2 off, under which a probe would share the connection that it doubts.
@@ -92,7 +102,7 @@ func newNodes(config Config) (*nodes, *Error) {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	for _, server := range config.Servers {
-		url, err := urlOf(strings.TrimSpace(server), config.TLS != nil)
+		url, err := urlOf(strings.TrimSpace(server), config.TLS != nil || config.CAFile != "")
 		if err != nil {
 			return nil, err
 		}

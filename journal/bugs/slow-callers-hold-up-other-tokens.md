@@ -10,9 +10,11 @@
 
 **Cost.** One more frame, one more reply, and one more body of each kind in memory.
 
-**What is left.** A second slow token can hold the spare turn. Bounded memory allows only so many turns. With no file, a body of over 3 MiB that exceeds its budget still waits for another such body.
+**More turns.** A second slow token could hold the one spare turn, and with no file a body of over 3 MiB waited for another such body. There is now a turn for each 256 MB of heap, from 2 to 64, and for such bodies one for each 400 MB, up to 4.
+
+**What is left.** Bounded memory allows only so many turns, so more slow tokens than that still hold up large requests. With under 400 MB of heap and no temporary file, one token's huge body still holds up another's.
 
 **Tests.** `ReadGateTest.oneTokensSlowFramesLeaveAnotherItsTurns`; `HttpServerTest.withNoTemporaryFileTheyHoldUpNoOtherTokensRequest` and `withNoTemporaryFileItGetsNoOtherTokenRefused`.
-`ReadGateTest.soDoTwoTokens` and `HttpServerTest.norOneOfOverThreeMebibytes` show what is left, and are expected to fail.
+`ReadGateTest.soDoTwoTokens` and `HttpServerTest.norOneOfOverThreeMebibytes` have the further turns.
 
 **The second of those hung now and then.** CI showed it. Its set-up waited for the first body to count 3.5 MiB. But a body's array grows to twice what has arrived, and counts no further past 3 MiB, so the last figure depends on the sizes of the socket's reads. Of 16 sizes of the first piece, two ended below 3.5 MiB. It now waits until that body holds the turn to run, which is what the second body waits for. That came with all 16. Its assertion is unchanged.

@@ -37,7 +37,7 @@ export class Tidewater {
     if (!(timeoutMs > 0)) throw new NotDone('invalid', `timeoutMs must be above 0, got ${timeoutMs}`);
     const addresses = typeof servers === 'string' ? servers.trim().split(/\s*,\s*/) : [...servers];
     this.#nodes = new Nodes(addresses, options);
-    this.#standby = new Standby(addresses, { token: options.token, ca: options.ca });
+    this.#standby = new Standby(addresses, { token: options.token, ca: options.ca, caFile: options.caFile });
     this.#jobs = new Batcher(this.#nodes, 'jobs', timeoutMs);
     this.#outcomes = new Outcomes(this.#nodes, timeoutMs);
     this.#removals = new Removals(this.#nodes, timeoutMs);

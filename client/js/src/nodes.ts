@@ -2,6 +2,7 @@ import { randomUUID } from 'node:crypto';
 import http from 'node:http';
 import https from 'node:https';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { AuthorityFileAgent } from './authority.js';
 import { BoundRequired, NotDone, Unknown } from './errors.js';
 import { timer } from './timer.js';
 
@@ -37,6 +38,8 @@ export interface Access {
   token?: string;
   /** The PEM text of the authority that signed the nodes' certificates. With it, nothing is sent in clear. */
   ca?: string | Buffer;
+  /** In place of `ca`, a file with that text. Each new connection reads it again. */
+  caFile?: string;
 }
 
 export interface Extras {
@@ -57,10 +60,13 @@ export class Nodes {
   readonly #headers: http.OutgoingHttpHeaders;
   #turn: number;
 
-  constructor(servers: readonly string[], { token, ca }: Access) {
-    this.#urls = servers.map((server) => urlOf(server, ca !== undefined && ca !== null));
+  constructor(servers: readonly string[], { token, ca, caFile }: Access) {
+    const hasText = ca !== undefined && ca !== null;
+    if (hasText && caFile) throw new NotDone('invalid', 'give ca or caFile, not both');
+    this.#urls = servers.map((server) => urlOf(server, hasText || Boolean(caFile)));
     if (this.#urls.length === 0) throw new NotDone('invalid', 'servers must name a node');
-    this.#agents = { http: new http.Agent(POOL), https: new https.Agent({ ...POOL, ca }) };
+    const secure = caFile ? new AuthorityFileAgent(caFile, POOL) : new https.Agent({ ...POOL, ca });
+    this.#agents = { http: new http.Agent(POOL), https: secure };
     if (token && /[^ -~]/.test(token)) throw new NotDone('invalid', 'token must be printable ASCII');
     this.#headers = token ? { authorization: `Bearer ${token}` } : {};
     this.#turn = Math.floor(Math.random() * this.#urls.length);

@@ -4,7 +4,6 @@ import ctypes
 import multiprocessing
 import os
 import signal
-import ssl
 import sys
 import threading
 import time
@@ -78,8 +77,7 @@ def produce(client: Tidewater, queue: str, count: int, pause_ms: int) -> None:
 command, servers, queue, *rest = sys.argv[1:]
 numbers = [int(text) for text in rest]
 authority = os.environ.get("TIDEWATER_TLS_CA")
-tls = ssl.create_default_context(cafile=authority) if authority else None
-with Tidewater(servers, token=os.environ.get("TIDEWATER_TOKEN"), tls=tls) as client:
+with Tidewater(servers, token=os.environ.get("TIDEWATER_TOKEN"), ca_file=authority) as client:
     if command == "work":
         slots, lease_ms, grace_ms = numbers
         handlers = {"t": handle, "lazy": lazy}

@@ -10,6 +10,7 @@ from concurrent.futures import Future
 from datetime import datetime
 from typing import TYPE_CHECKING
 
+from ._authority import AuthorityFile, Trust
 from ._batch_writer import BatchWriter
 from ._batcher import Batcher
 from ._callbacks import Callbacks, Pending
@@ -36,7 +37,7 @@ def _scope(queue: str | None, order_key: str | None) -> dict[str, str]:
 class _Parts:
     """What a client has in one process. Its threads do not survive a fork, and its sockets must not be shared."""
 
-    def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None, timeout: float) -> None:
+    def __init__(self, servers: Sequence[str], token: str | None, tls: Trust, timeout: float) -> None:
         self.pid = os.getpid()
         urls = [url_of(server, secure=tls is not None) for server in servers]
         self.standby = Standby(urls, token)
@@ -61,13 +62,20 @@ class Tidewater:
         *,
         token: str | None = None,
         tls: ssl.SSLContext | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
         timeout: float = 60,
     ) -> None:
-        """`servers` are the HTTP addresses of several nodes. `timeout` is how many seconds a call is tried."""
+        """`servers` are the HTTP addresses of several nodes. `timeout` is how many seconds a call is tried.
+
+        `ca_file` has the authority that signed their certificates, and each new connection reads it again.
+        """
+        if tls is not None and ca_file is not None:
+            raise NotDone("invalid", "give tls or ca_file, not both")
+        trust = tls if ca_file is None else AuthorityFile(ca_file)
         if not timeout > 0:
             raise NotDone("invalid", f"timeout must be above 0, got {timeout}")
         addresses = servers.replace(",", " ").split() if isinstance(servers, str) else list(servers)
-        self._new_parts: Callable[[], _Parts] = lambda: _Parts(addresses, token, tls, timeout)
+        self._new_parts: Callable[[], _Parts] = lambda: _Parts(addresses, token, trust, timeout)
         self._parts = self._new_parts()
         self._locks_by_pid: dict[int, threading.Lock] = {}
 

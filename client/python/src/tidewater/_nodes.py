@@ -17,6 +17,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from typing import cast
 from urllib.parse import SplitResult, urlsplit
 
+from ._authority import AuthorityFile, Trust
 from ._errors import BoundRequired, Json, NotDone, Unknown
 
 PROBE_S = 1.0
@@ -57,7 +58,7 @@ class Nodes:
     """Sends each request to one node, and turns to the next node when that one fails."""
 
     def __init__(
-        self, nodes: Sequence[SplitResult], token: str | None, tls: ssl.SSLContext | None, shown: Callable[[str], None]
+        self, nodes: Sequence[SplitResult], token: str | None, tls: Trust, shown: Callable[[str], None]
     ) -> None:
         """`shown` gets the node's name and certificate after each TLS handshake, and may refuse with an `OSError`."""
         self._nodes = nodes
@@ -236,8 +237,9 @@ class Nodes:
         return None
 
     def _connect(self, node: SplitResult, timeout: float) -> HTTPConnection:
+        tls = self._tls.context() if isinstance(self._tls, AuthorityFile) else self._tls
         connection = (
-            HTTPSConnection(node.netloc, timeout=timeout, context=self._tls)
+            HTTPSConnection(node.netloc, timeout=timeout, context=tls)
             if node.scheme == "https"
             else HTTPConnection(node.netloc, timeout=timeout)
         )

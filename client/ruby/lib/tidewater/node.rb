@@ -92,8 +92,8 @@ module Tidewater
 
     def connection(timeout)
       @lock.synchronize { @idle.pop } ||
-        Net::HTTP.start(@uri.hostname, @uri.port, nil, use_ssl: secure?, cert_store: @trust, open_timeout: timeout,
-                                                       keep_alive_timeout: KEEP_ALIVE, max_retries: 0)
+        Net::HTTP.start(@uri.hostname, @uri.port, nil, use_ssl: secure?, cert_store: @trust&.store, max_retries: 0,
+                                                       open_timeout: timeout, keep_alive_timeout: KEEP_ALIVE)
     end
 
     def exchange(http, request, timeout)

@@ -10,7 +10,7 @@ module Tidewater
       raise NotDone.new('invalid', 'servers must name a node') if servers.empty?
       raise NotDone.new('invalid', 'token must be printable ASCII') if token&.b&.match?(/[^ -~]/)
 
-      trust = trust_in(ca_file) if ca_file
+      trust = AuthorityFile.new(ca_file) if ca_file
       @nodes = servers.map { |server| Node.new(server, token, trust) }
       @turn = rand(@nodes.size)
     end
@@ -46,12 +46,6 @@ module Tidewater
     def close = @nodes.each(&:close)
 
     private
-
-    def trust_in(ca_file)
-      OpenSSL::X509::Store.new.add_file(File.path(ca_file))
-    rescue OpenSSL::X509::StoreError
-      raise NotDone.new('invalid', "ca_file #{ca_file} cannot be read, or holds no certificate")
-    end
 
     def with_node
       turn = @turn

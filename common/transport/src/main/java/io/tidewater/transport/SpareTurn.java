@@ -4,29 +4,44 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * One more turn at memory that callers hold at their own pace. Only a caller that holds none of
- * that memory gets it, so one caller's slow connections cannot shut out the others. Thread-safe.
+ * Further turns at memory that callers hold at their own pace. Only a caller that holds none of
+ * that memory gets one, so its slow connections cannot shut out the others. Thread-safe.
  */
 public final class SpareTurn {
+  private static final long HEAP_BYTES_PER_TURN = 256 << 20;
+
   private final Map<String, Integer> holdsByCaller = new HashMap<>();
-  private boolean taken;
+  private int free;
+
+  /** As many turns as the heap can bear of every kind, each for a frame, a body or a reply. */
+  public SpareTurn() {
+    this((int) Math.max(2, Math.min(64, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TURN)));
+  }
+
+  public SpareTurn(int turns) {
+    free = turns;
+  }
+
+  public synchronized boolean hasAnyFree() {
+    return free > 0;
+  }
 
   /** The caller has been given memory in the usual way. */
   public synchronized void noteHold(String caller) {
     holdsByCaller.merge(caller, 1, Integer::sum);
   }
 
-  /** Whether the caller now holds the turn. */
+  /** Whether the caller now holds a turn. */
   public boolean take(String caller) {
     return take(caller, false);
   }
 
   /** Likewise, perhaps in place of the caller's only hold. */
   public synchronized boolean take(String caller, boolean replacesHold) {
-    if (taken || holdsByCaller.getOrDefault(caller, 0) > (replacesHold ? 1 : 0)) {
+    if (free == 0 || holdsByCaller.getOrDefault(caller, 0) > (replacesHold ? 1 : 0)) {
       return false;
     }
-    taken = true;
+    free--;
     holdsByCaller.put(caller, 1);
     return true;
   }
@@ -34,6 +49,6 @@ public final class SpareTurn {
   /** Ends a hold of either kind. */
   public synchronized void release(String caller, boolean isTheTurn) {
     holdsByCaller.computeIfPresent(caller, (name, holds) -> holds == 1 ? null : holds - 1);
-    taken &= !isTheTurn;
+    free += isTheTurn ? 1 : 0;
   }
 }

@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -21,7 +22,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -92,18 +95,25 @@ final class Certificates {
   static Certificates openOrCreate(Path folder) throws IOException {
     if (!Files.exists(folder.resolve(Tls.AUTHORITY))
         && !Files.exists(folder.resolve(AUTHORITY_KEY))) {
-      KeyPair keys = newKeys();
-      X500Name name =
-          new X500Name("CN=Tidewater authority " + Long.toHexString(new SecureRandom().nextLong()));
-      X509v3CertificateBuilder draft =
-          draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-      Files.createDirectories(folder);
-      writeKey(folder.resolve(AUTHORITY_KEY), keys.getPrivate());
-      write(folder.resolve(Tls.AUTHORITY), sign(draft, keys.getPrivate()));
+      create(folder, List.of());
     }
     return new Certificates(folder);
+  }
+
+  private static void create(Path folder, List<X509CertificateHolder> earlier) throws IOException {
+    KeyPair keys = newKeys();
+    X500Name name =
+        new X500Name("CN=Tidewater authority " + Long.toHexString(new SecureRandom().nextLong()));
+    X509v3CertificateBuilder draft =
+        draft(name, name, keys.getPublic(), AUTHORITY_LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    List<X509CertificateHolder> all = new ArrayList<>(earlier);
+    all.add(sign(draft, keys.getPrivate()));
+    Files.createDirectories(folder);
+    // A crash in between leaves the earlier key, and its authority among these.
+    write(folder.resolve(Tls.AUTHORITY), all.toArray());
+    writeKey(folder.resolve(AUTHORITY_KEY), keys.getPrivate());
   }
 
   /**
@@ -121,7 +131,7 @@ final class Certificates {
     KeyPair keys = newKeys();
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder draft =
-        draft(authority.getSubject(), new X500Name("CN=Tidewater node"), keys.getPublic(), life)
+        draft(authority.getSubject(), new X500Name("CN=" + Tls.NODE_NAME), keys.getPublic(), life)
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
@@ -134,7 +144,64 @@ final class Certificates {
     writeKey(node.resolve(Tls.KEY), keys.getPrivate());
     write(node.resolve(Tls.CERTIFICATE), sign(draft, authorityKey));
     write(node.resolve(Tls.AUTHORITY), trusted.toArray());
+    copyRevokedTo(node);
     return node;
+  }
+
+  /** Adds the file's first certificate to those revoked. */
+  void revoke(Path certificate) throws IOException {
+    X509CertificateHolder revoked = read(certificate, X509CertificateHolder.class).getFirst();
+    if (trusted.contains(revoked)
+        || trusted.stream().noneMatch(each -> isSignedBy(revoked, each))) {
+      throw new UserError(
+          certificate + " is not a node's certificate from the authority in " + folder);
+    }
+    Path list = folder.resolve(Tls.REVOKED);
+    Set<X509CertificateHolder> all = new LinkedHashSet<>();
+    if (Files.exists(list)) {
+      all.addAll(read(list, X509CertificateHolder.class));
+    }
+    all.add(revoked);
+    write(list, all.toArray());
+  }
+
+  /** Gives every node's folder the authorities, and the revoked certificates. */
+  void spreadTrust() throws IOException {
+    for (Path node : nodeFolders()) {
+      write(node.resolve(Tls.AUTHORITY), trusted.toArray());
+      copyRevokedTo(node);
+    }
+  }
+
+  private List<Path> nodeFolders() throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      return children.filter(each -> Files.exists(each.resolve(Tls.CERTIFICATE))).toList();
+    }
+  }
+
+  private void copyRevokedTo(Path node) throws IOException {
+    Path list = folder.resolve(Tls.REVOKED);
+    if (Files.exists(list)) {
+      Files.copy(list, node.resolve(Tls.REVOKED), StandardCopyOption.REPLACE_EXISTING);
+    }
+  }
+
+  /** Adds an authority beside the present one, which signs from now on. */
+  static void addAuthority(Path folder) throws IOException {
+    create(folder, new Certificates(folder).trusted);
+  }
+
+  /** Stops trusting every authority but the one that signs. */
+  static void dropOldAuthorities(Path folder) throws IOException {
+    var present = new Certificates(folder);
+    for (Path node : present.nodeFolders()) {
+      var own = read(node.resolve(Tls.CERTIFICATE), X509CertificateHolder.class).getFirst();
+      if (!isSignedBy(own, present.authority)) {
+        throw new UserError(
+            node + " has a certificate of an old authority; renew it, or remove that folder");
+      }
+    }
+    write(folder.resolve(Tls.AUTHORITY), present.authority);
   }
 
   private static GeneralName nameOf(String host) {

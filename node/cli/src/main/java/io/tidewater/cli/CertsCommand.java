@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import io.tidewater.server.security.Tls;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Parameters;
     })
 final class CertsCommand implements Callable<Integer> {
   @Parameters(
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "HOST",
       description = "A node's host as in --advertise. Join several names of one node with commas.")
   private List<String> nodes = new ArrayList<>();
@@ -32,11 +33,50 @@ final class CertsCommand implements Callable<Integer> {
   @Option(names = "--valid-for", paramLabel = "DURATION", description = "Default: 825d.")
   private Duration life = Duration.ofDays(825);
 
+  @Option(
+      names = "--revoke",
+      paramLabel = "FILE",
+      description = "A node.pem that is no longer to pass as a node's. It may be repeated.")
+  private List<Path> revoked = new ArrayList<>();
+
+  @Option(
+      names = "--new-authority",
+      description = "Add an authority beside the present one, and sign with it from now on.")
+  private boolean addsAuthority;
+
+  @Option(
+      names = "--drop-old-authorities",
+      description = "Trust only the authority that signs, once every node has its certificate.")
+  private boolean dropsAuthorities;
+
   @Mixin private Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
+    boolean changesTrust = addsAuthority || dropsAuthorities || !revoked.isEmpty();
+    if (nodes.isEmpty() && !changesTrust) {
+      throw UserError.misuse("name a HOST");
+    }
+    if (changesTrust && !Files.exists(directory.resolve(Tls.AUTHORITY))) {
+      throw new UserError(directory + " has no authority; give its folder with --dir");
+    }
+    if (addsAuthority && (dropsAuthorities || !nodes.isEmpty())) {
+      throw UserError.misuse(
+          "give --new-authority alone, as everyone must trust it before a node uses it");
+    }
+    if (addsAuthority) {
+      Certificates.addAuthority(directory);
+    } else if (dropsAuthorities) {
+      Certificates.dropOldAuthorities(directory);
+    }
     Certificates certificates = Certificates.openOrCreate(directory);
+    for (Path file : revoked) {
+      certificates.revoke(file);
+    }
+    if (changesTrust) {
+      certificates.spreadTrust();
+      output.note("Every node's folder has changed. Copy each to its node.");
+    }
     for (String hosts : nodes) {
       Path folder = certificates.issue(hosts, life);
       output.print(

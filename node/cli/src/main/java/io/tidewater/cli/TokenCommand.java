@@ -6,7 +6,12 @@ import io.tidewater.server.security.TokenFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -81,8 +86,7 @@ final class TokenCommand {
           if (old.tokens().stream().anyMatch(other -> other.name().equals(name))) {
             throw new UserError(file + " has a token named " + name + " already");
           }
-          return new TokenFile(
-              old.clusterSecret(), Stream.concat(old.tokens().stream(), Stream.of(token)).toList());
+          return old.with(Stream.concat(old.tokens().stream(), Stream.of(token)).toList());
         });
     output.print(
         json ->
@@ -104,6 +108,87 @@ final class TokenCommand {
     return names;
   }
 
+  @Command(
+      name = "rotate",
+      header = "Give a token a new secret, and print it.",
+      description =
+          "The old secret stays valid for the overlap. Give clients the new one once every node has the file.")
+  void rotate(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--overlap",
+              paramLabel = "DURATION",
+              defaultValue = "24h",
+              description = "Default: 24h. With 0s, no earlier secret stays valid.")
+          Duration overlap,
+      @Mixin Output output)
+      throws IOException {
+    String secret = TokenFile.newSecret();
+    Instant now = Instant.now();
+    Instant until = now.plus(overlap).truncatedTo(ChronoUnit.MILLIS);
+    change(
+        name,
+        token -> {
+          if (overlap.isPositive() && token.previousAt(now) != null) {
+            throw new UserError(
+                "the last overlap of %s has not ended; end it with `tidewater token retire %s`"
+                    .formatted(token, name));
+          }
+          return token.withSecrets(
+              secret, overlap.isPositive() ? new TokenFile.Previous(token.secret(), until) : null);
+        });
+    output.print(
+        json ->
+            json.writeStringProperty("name", name)
+                .writeStringProperty("secret", secret)
+                .writeNumberProperty("previous_until_ms", until.toEpochMilli()),
+        secret);
+    output.note("The old secret is valid until " + until + ".");
+  }
+
+  @Command(name = "retire", header = "End a rotated token's overlap now.")
+  void retire(@Parameters(paramLabel = "NAME") String name, @Mixin Output output)
+      throws IOException {
+    change(name, token -> token.withSecrets(token.secret(), null));
+    output.print(
+        json -> json.writeStringProperty("retired", name),
+        "Token " + name + " has only its newest secret.");
+  }
+
+  private void change(String name, UnaryOperator<TokenFile.Entry> change) throws IOException {
+    TokenFile.edit(
+        file,
+        target -> {
+          TokenFile old = TokenFile.read(target);
+          if (old.tokens().stream().noneMatch(token -> token.name().equals(name))) {
+            throw new UserError(file + " has no token named " + name);
+          }
+          return old.with(
+              old.tokens().stream()
+                  .map(token -> token.name().equals(name) ? change.apply(token) : token)
+                  .toList());
+        });
+  }
+
+  @Command(
+      name = "rotate-cluster",
+      header = "Take the next of three steps that change cluster_secret.",
+      description = "Every node must have the file before the next step.")
+  void rotateCluster(@Mixin Output output) throws IOException {
+    TokenFile.edit(file, target -> TokenFile.read(target).rotatedByAStep());
+    TokenFile now = TokenFile.read(file);
+    int step = now.nextClusterSecret() != null ? 1 : now.previousClusterSecret() != null ? 2 : 3;
+    output.print(
+        json -> json.writeNumberProperty("step", step),
+        switch (step) {
+          case 1 ->
+              "Step 1 of 3: the new secret is accepted. Give every node the file, and run this again.";
+          case 2 ->
+              "Step 2 of 3: the new secret is used. Give every node the file, wait until the jobs that are running have ended, and run this again.";
+          default -> "Step 3 of 3: the old secret is refused. Give every node the file.";
+        });
+  }
+
   @Command(name = "remove", header = "Remove a token. Its connections are closed.")
   void remove(@Parameters(paramLabel = "NAME") String name, @Mixin Output output)
       throws IOException {
@@ -115,14 +200,15 @@ final class TokenCommand {
           if (kept.size() == old.tokens().size()) {
             throw new UserError(file + " has no token named " + name);
           }
-          return new TokenFile(old.clusterSecret(), kept);
+          return old.with(kept);
         });
     output.print(json -> json.writeStringProperty("removed", name), "Removed token " + name + ".");
   }
 
   @Command(name = "list", header = "List the tokens and their rights, without secrets.")
   void list(@Mixin Output output) throws IOException {
-    Table table = new Table("NAME", "PRODUCE", "WORK", "ADMIN", "READ", "INSPECT");
+    Table table =
+        new Table("NAME", "PRODUCE", "WORK", "ADMIN", "READ", "INSPECT", "OLD SECRET UNTIL");
     var tokens = TokenFile.read(file).tokens();
     tokens.forEach(t ->
         table.add(
@@ -131,7 +217,10 @@ final class TokenCommand {
             String.join(",", t.work()),
             String.join(",", t.admin()),
             String.join(",", t.read()),
-            String.join(",", t.inspect())));
+            String.join(",", t.inspect()),
+            Optional.ofNullable(t.previousAt(Instant.now()))
+                .map(old -> old.until().toString())
+                .orElse("")));
     output.print(
         JsonObject.listing(
             "tokens",

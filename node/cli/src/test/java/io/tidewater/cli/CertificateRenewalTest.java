@@ -114,7 +114,7 @@ class CertificateRenewalTest {
         .isLessThan(wholeBytes - 400);
 
     issue("ours", "localhost", 100);
-    security.reloadCertificates();
+    security.reload();
     assertThat(shakeHands(port, client).daysShown()).isEqualTo(100);
   }
 
@@ -199,7 +199,7 @@ class CertificateRenewalTest {
     for (Path source : List.of(foreign, renewed)) {
       for (String name : List.of(Tls.CERTIFICATE, Tls.KEY)) {
         copy(name, source, node);
-        security.reloadCertificates();
+        security.reload();
 
         long days = source.equals(renewed) && name.equals(Tls.KEY) ? 100 : 10;
         assertThat(daysUntil(tls.expiry())).isEqualTo(days);
@@ -210,7 +210,7 @@ class CertificateRenewalTest {
     }
 
     Files.writeString(node.resolve(Tls.CERTIFICATE), "");
-    security.reloadCertificates();
+    security.reload();
     assertThat(daysShownBy(ports.getFirst(), authority)).isEqualTo(100);
   }
 }

@@ -53,7 +53,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** TLS and tokens on two real nodes, so that peers have to admit each other too. */
 @Timeout(180)
@@ -235,9 +234,6 @@ class SecureClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any-certificate-passes-as-a-nodes",
-      withExceptions = AssertionError.class)
   void aCertificateThatTheAuthorityGaveAnotherServiceWillNotDo() throws Exception {
     String secret = TokenFile.read(folder.resolve("tokens.json")).clusterSecret();
     Settings settings = Settings.of(Node.codec()).withTls(asAnotherService());

@@ -48,8 +48,7 @@ final class Chores {
       LOG.debug("The index is tidied once the disk has room", e);
     }
     new IndexRoom(platform.disk()).keep();
-    security.reloadCertificates();
-    return security.reloadTokens();
+    return security.reload();
   }
 
   private void done(boolean tokensChanged) {

@@ -105,7 +105,7 @@ final class Life implements AutoCloseable {
               dialling,
               book,
               clock,
-              security.clusterSecret(),
+              security,
               limits,
               (from, message) -> node().dismissal(from, message));
       // Binding an address shows by itself that no other process has it.

@@ -2,11 +2,13 @@ package io.tidewater.acceptance;
 
 import static io.tidewater.acceptance.Client.Trait.HTTP;
 import static io.tidewater.acceptance.Client.Trait.WORKER;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -27,6 +29,21 @@ import org.junit.jupiter.params.ParameterizedTest;
  */
 class ConformanceSecurityTest {
   private static final int JOBS = 3_000;
+
+  /** It has signed no node's certificate. */
+  private static final String OTHER_AUTHORITY =
+"""
+-----BEGIN CERTIFICATE-----
+MIIBdjCCAR2gAwIBAgIUJ2WZI2CfHxNo+yecHJgmVDKRBh4wCgYIKoZIzj0EAwIw
+EDEOMAwGA1UEAwwFb3RoZXIwIBcNMjcwMTEwMDgyMDI3WhgPMjEyNjEyMTcwODIw
+MjdaMBAxDjAMBgNVBAMMBW90aGVyMFkwEwYHKoZIzj0CAQYIKoZIzj0DAQcDQgAE
+a1vEeIaDrItZc+6nDy9MQp61+MK/KOI0NaRB9ZUWYK7ZLvw6kPzTRUiY9CHhG8X+
+BDMj6goFIsHw38Q1S/DPQKNTMFEwHQYDVR0OBBYEFAbjpkopudlMDRa4eJeMuHyx
+MKQFMB8GA1UdIwQYMBaAFAbjpkopudlMDRa4eJeMuHyxMKQFMA8GA1UdEwEB/wQF
+MAMBAf8wCgYIKoZIzj0EAwIDRwAwRAIgQlMLKYzgfLnWvv2/bIdif+yD4jnS/WeU
+dmEny5uxGa8CICD1nXX2szLsr2rI5xLkVFFv4RrAVFGTH1kY8NkDq7M1
+-----END CERTIFICATE-----
+""";
 
   private static LocalCluster cluster;
 
@@ -85,6 +102,22 @@ class ConformanceSecurityTest {
 
   @ParameterizedTest
   @ClientsWith(HTTP)
+  void aRunningClientTakesUpAnAuthorityThatIsAddedToItsFile(Client client, @TempDir Path folder)
+      throws Exception {
+    Path stranger = folder.resolve("ca.pem");
+    Files.writeString(stranger, OTHER_AUTHORITY);
+    Program producer = start(client, token, stranger, "produce", "renewed" + client, 5, 0);
+    Thread.sleep(2_000);
+    assertThat(producer.said("saved")).isEmpty();
+
+    Files.write(stranger, Files.readAllBytes(requireNonNull(cluster.access().authority())), APPEND);
+
+    assertThat(producer.awaitExit()).as(producer::text).isZero();
+    assertThat(producer.said("saved")).as(producer::text).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ClientsWith(HTTP)
   void aJobWithAWrongTokenIsNotDone(Client client) throws Exception {
     Program producer = start(client, "wrong", "produce", "refused", 1, 0);
     assertThat(producer.awaitExit()).as(producer::text).isZero();
@@ -105,12 +138,18 @@ class ConformanceSecurityTest {
 
   private Program start(Client client, String secret, String command, Object... rest)
       throws IOException {
+    return start(client, secret, requireNonNull(cluster.access().authority()), command, rest);
+  }
+
+  private Program start(
+      Client client, String secret, Path authority, String command, Object... rest)
+      throws IOException {
     String urls =
         cluster.nodes().stream().map(LocalCluster.Node::http).collect(Collectors.joining(","));
-    String authority = requireNonNull(cluster.access().authority()).toString();
+
     programs.add(
         client.start(
-            Map.of("TIDEWATER_TOKEN", secret, "TIDEWATER_TLS_CA", authority),
+            Map.of("TIDEWATER_TOKEN", secret, "TIDEWATER_TLS_CA", authority.toString()),
             "driver",
             Stream.concat(Stream.of(command, urls), Stream.of(rest)).toArray()));
     return programs.getLast();

@@ -2,6 +2,8 @@ package io.tidewater.protocol.access;
 
 import io.tidewater.protocol.Sha256;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,14 +15,15 @@ public final class Tokens {
   /** No token is needed, and everyone may do everything. */
   public static final Tokens OPEN = new Tokens(List.of());
 
-  private final Map<String, Token> byName = new HashMap<>();
+  private final Map<String, List<Token>> byName = new HashMap<>();
   private final Map<String, Token> byDigest = new HashMap<>();
 
+  /** A token that is being rotated comes once for each of its secrets. */
   public Tokens(List<Token> tokens) {
     for (Token token : tokens) {
-      if (byName.put(token.name(), token) != null
-          || byDigest.put(digestOf(token.secret()), token) != null) {
-        throw new IllegalArgumentException(token + " has the name or the secret of another");
+      byName.computeIfAbsent(token.name(), name -> new ArrayList<>()).add(token);
+      if (byDigest.put(digestOf(token.secret()), token) != null) {
+        throw new IllegalArgumentException(token + " has the secret of another");
       }
     }
   }
@@ -35,8 +38,9 @@ public final class Tokens {
     return byDigest.get(digestOf(secret));
   }
 
-  public @Nullable Token byName(String name) {
-    return byName.get(name);
+  /** One for each secret that the name has. */
+  public List<Token> byName(String name) {
+    return Collections.unmodifiableList(byName.getOrDefault(name, List.of()));
   }
 
   /** Comparing digests keeps the time of a look-up from telling how much of a guess was right. */

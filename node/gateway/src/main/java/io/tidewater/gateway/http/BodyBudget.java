@@ -2,10 +2,12 @@ package io.tidewater.gateway.http;
 
 import io.tidewater.transport.SpareTurn;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +31,15 @@ final class BodyBudget {
   private long leastWantedBytes = Long.MAX_VALUE;
 
   private @Nullable Claim overdrawing;
-  private final SpareTurn spare = new SpareTurn();
-  private @Nullable Claim inSpareTurn;
+  private final SpareTurn spare;
+  private final Set<Claim> inSpareTurn = new HashSet<>();
 
   BodyBudget(long limitBytes) {
+    this(limitBytes, new SpareTurn());
+  }
+
+  BodyBudget(long limitBytes, SpareTurn spare) {
+    this.spare = spare;
     this.limitBytes = limitBytes;
   }
 
@@ -43,7 +50,7 @@ final class BodyBudget {
   synchronized long usedBytes() {
     return countedBytes
         + (overdrawing == null ? 0 : overdrawing.bytes)
-        + (inSpareTurn == null ? 0 : inSpareTurn.bytes);
+        + inSpareTurn.stream().mapToLong(claim -> claim.bytes).sum();
   }
 
   synchronized boolean hasWaiters() {
@@ -59,7 +66,7 @@ final class BodyBudget {
     Iterator<Map.Entry<Claim, Wish>> line = waiting.entrySet().iterator();
     while (line.hasNext()
         && (overdrawing == null
-            || (mayGiveSpareTurn && inSpareTurn == null)
+            || (mayGiveSpareTurn && spare.hasAnyFree())
             || limitBytes - countedBytes >= leastWantedBytes)) {
       Map.Entry<Claim, Wish> next = line.next();
       if (next.getKey().take(next.getValue().bytes)) {
@@ -112,10 +119,12 @@ final class BodyBudget {
       synchronized (BodyBudget.this) {
         long kept = Math.min(bytes, most);
         if (caller != null && bytes > 0 && kept == 0) {
-          spare.release(caller.get(), equals(inSpareTurn));
+          spare.release(caller.get(), inSpareTurn.contains(this));
         }
-        if (equals(inSpareTurn)) {
-          inSpareTurn = kept == 0 ? null : this;
+        if (inSpareTurn.contains(this)) {
+          if (kept == 0) {
+            inSpareTurn.remove(this);
+          }
         } else if (!equals(overdrawing)) {
           countedBytes -= bytes - kept;
         } else if (countedBytes + kept <= limitBytes) {
@@ -130,7 +139,7 @@ final class BodyBudget {
     }
 
     private boolean take(long total) {
-      if (total > bytes && !equals(overdrawing) && !equals(inSpareTurn)) {
+      if (total > bytes && !equals(overdrawing) && !inSpareTurn.contains(this)) {
         if (countedBytes + total - bytes <= limitBytes) {
           countedBytes += total - bytes;
         } else if (overdrawing == null) {
@@ -138,11 +147,11 @@ final class BodyBudget {
           overdrawing = this;
         } else if (caller != null && spare.take(caller.get(), bytes > 0)) {
           countedBytes -= bytes;
-          inSpareTurn = this;
+          inSpareTurn.add(this);
         } else {
           return false;
         }
-        if (caller != null && bytes == 0 && !equals(inSpareTurn)) {
+        if (caller != null && bytes == 0 && !inSpareTurn.contains(this)) {
           spare.noteHold(caller.get());
         }
       }

@@ -99,7 +99,7 @@ final class Exchange {
             : server.traffic.bodiesOf(kind());
     bodyClaim = bodies.new Claim(isStrangers() ? null : request::callerKey);
     workClaim = server.traffic.workOf(kind()).new Claim();
-    hugeClaim = server.traffic.hugeWork.new Claim();
+    hugeClaim = server.traffic.hugeWork.new Claim(isStrangers() ? null : request::callerKey);
     spoolClaim =
         (isStrangers() ? server.traffic.strangersSpooled : server.traffic.spooled).new Claim();
     upload = kind() == Route.Kind.UPLOAD ? request.startUpload() : null;

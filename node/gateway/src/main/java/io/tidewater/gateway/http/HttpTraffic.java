@@ -17,6 +17,8 @@ public final class HttpTraffic {
   /** A reply may take one such part of the room left, so large ones never shut out small ones. */
   private static final int FILE_ROOM_PARTS = 8;
 
+  private static final long HEAP_BYTES_PER_HUGE_TURN = 400 << 20;
+
   final AtomicLong unsentBytes = new AtomicLong();
   final AtomicLong spooledReplyBytes = new AtomicLong();
   final SpareTurn spareReply = new SpareTurn();
@@ -54,7 +56,8 @@ public final class HttpTraffic {
       work.put(kind, new BodyBudget(bytes));
     }
     strangersBodies = new BodyBudget(bufferBytes / 2);
-    hugeWork = new BodyBudget(2 * bufferBytes);
+    int hugeTurns = (int) Math.min(4, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_HUGE_TURN);
+    hugeWork = new BodyBudget(2 * bufferBytes, new SpareTurn(hugeTurns));
   }
 
   public int connections() {

@@ -82,18 +82,14 @@ final class SignatureV4 {
           "IncompleteSignature",
           "Authorization must be a Signature Version 4 for sqs that covers " + MUST_BE_SIGNED);
     }
-    Token token = tokens.byName(parts.group("key"));
-    if (token == null) {
+    List<Token> named = tokens.byName(parts.group("key"));
+    if (named.isEmpty()) {
       throw SqsError.of(
           403, "InvalidClientTokenId", "the access key ID is not the name of a token");
     }
     String time = head.headers().get("x-amz-date", "");
     String scope = parts.group("scope");
-    Signer signer = LAST_SIGNER.get();
-    if (signer == null || !signer.isFor(token, scope, time)) {
-      signer = Signer.of(token, scope, time);
-      LAST_SIGNER.set(signer);
-    }
+    Signer signer = signerOf(named.getFirst(), scope, time);
     if (!scope.startsWith(time.substring(0, 8))
         || Duration.between(signer.signedAt(), now).abs().compareTo(SKEW_MAX) > 0) {
       throw SqsError.of(
@@ -105,17 +101,29 @@ final class SignatureV4 {
         Digests.sha256Of(
             ByteBuffer.wrap(canonicalRequest(head, signed, body).getBytes(ISO_8859_1)));
     String text = String.join("\n", "AWS4-HMAC-SHA256", time, scope, requestHash);
-    byte[] expected = signer.mac().doFinal(text.getBytes(UTF_8));
-    if (!MessageDigest.isEqual(expected, HexFormat.of().parseHex(parts.group("signature")))) {
-      throw SqsError.of(
-          403,
-          "SignatureDoesNotMatch",
-          "the signature is wrong; the secret key must be the token's secret, and a proxy must keep"
-              + " the Host and path, which arrived as "
-              + head.headers().get("host")
-              + PercentCoding.pathOf(head.uri()));
+    byte[] given = HexFormat.of().parseHex(parts.group("signature"));
+    for (Token token : named) {
+      byte[] expected = signerOf(token, scope, time).mac().doFinal(text.getBytes(UTF_8));
+      if (MessageDigest.isEqual(expected, given)) {
+        return token;
+      }
     }
-    return token;
+    throw SqsError.of(
+        403,
+        "SignatureDoesNotMatch",
+        "the signature is wrong; the secret key must be the token's secret, and a proxy must keep"
+            + " the Host and path, which arrived as "
+            + head.headers().get("host")
+            + PercentCoding.pathOf(head.uri()));
+  }
+
+  private static Signer signerOf(Token token, String scope, String time) {
+    Signer signer = LAST_SIGNER.get();
+    if (signer == null || !signer.isFor(token, scope, time)) {
+      signer = Signer.of(token, scope, time);
+      LAST_SIGNER.set(signer);
+    }
+    return signer;
   }
 
   private static String canonicalRequest(HttpRequest head, List<String> signed, ByteBuffer body) {

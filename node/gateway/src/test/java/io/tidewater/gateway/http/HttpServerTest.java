@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @SuppressWarnings("NullAway.Init") // Each test starts the server with its own patience.
@@ -413,9 +412,6 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-callers-hold-up-other-tokens",
-      withExceptions = AssertionError.class)
   void norOneOfOverThreeMebibytes() throws Exception {
     temporaryBytes = 0;
     start();

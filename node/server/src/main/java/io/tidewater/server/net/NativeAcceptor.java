@@ -51,7 +51,7 @@ public final class NativeAcceptor implements Acceptor, Pipe.Host {
       return admit(connection, hello);
     }
     checkServing();
-    security.admitPeer(connection.tlsSession(), hello.token());
+    security.admitPeer(connection, hello.token());
     return peers.accept(hello.fromNode());
   }
 

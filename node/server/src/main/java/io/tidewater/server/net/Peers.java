@@ -11,6 +11,7 @@ import io.tidewater.server.node.DispatchSide;
 import io.tidewater.server.node.RouteMessage;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
+import io.tidewater.server.security.Security;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Handshake;
 import io.tidewater.transport.ProtocolVersions;
@@ -55,7 +56,7 @@ public final class Peers implements Network {
   private final Settings settings;
   private final AddressBook book;
   private final Clock clock;
-  private final String secret;
+  private final Security security;
   private final long unsentBytesMax;
   private final Int2ObjectHashMap<Peer> peers = new Int2ObjectHashMap<>();
   private final Map<Integer, WayBack> waysBack = new ConcurrentHashMap<>();
@@ -63,7 +64,6 @@ public final class Peers implements Network {
   private long unsentBytes;
   private long ticks;
 
-  /** {@code secret} is what proves this node to its peers where access is by token. */
   public Peers(
       Strand log,
       Strand dispatch,
@@ -71,7 +71,7 @@ public final class Peers implements Network {
       Settings settings,
       AddressBook book,
       Clock clock,
-      String secret,
+      Security security,
       NetLimits limits,
       Dismissals dismissals) {
     this.dismissals = dismissals;
@@ -81,7 +81,7 @@ public final class Peers implements Network {
     this.settings = settings;
     this.book = book;
     this.clock = clock;
-    this.secret = secret;
+    this.security = security;
     this.unsentBytesMax = limits.unsentToPeersBytes();
   }
 
@@ -231,8 +231,9 @@ public final class Peers implements Network {
             book.self(),
             Math.max(node, 0),
             traffic,
-            secret);
+            security.clusterSecret());
     Connection connection = loops.toPeers().connect(address, hello, settings, receiver);
+    security.noteDialled(connection);
     connection.send(new Introduction(book.ownAddress(), 0));
     return connection;
   }

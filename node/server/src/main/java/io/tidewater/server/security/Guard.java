@@ -73,7 +73,7 @@ public final class Guard implements Link {
   }
 
   public boolean isAmong(Tokens tokens) {
-    return token.equals(tokens.byName(token.name()));
+    return tokens.byName(token.name()).contains(token);
   }
 
   public void receive(Message message) {

@@ -5,6 +5,8 @@ import io.tidewater.protocol.LeaseToken;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -16,27 +18,50 @@ import javax.crypto.spec.SecretKeySpec;
 final class LeaseSeals {
   private static final String ALGORITHM = "HmacSHA256";
 
-  private final Mac mac;
+  /** The first seals, and any will do for a check. */
+  private final Supplier<List<String>> clusterSecrets;
+
+  private List<String> keyedWith = List.of();
+  private List<Mac> macs = List.of();
   private final ByteBuffer keyBytes = ByteBuffer.allocate(2 * Long.BYTES);
 
-  LeaseSeals(String clusterSecret) {
+  LeaseSeals(Supplier<List<String>> clusterSecrets) {
+    this.clusterSecrets = clusterSecrets;
+  }
+
+  private List<Mac> macs() {
+    List<String> secrets = clusterSecrets.get();
+    if (!secrets.equals(keyedWith)) {
+      keyedWith = secrets;
+      macs = secrets.stream().map(LeaseSeals::macOf).toList();
+    }
+    return macs;
+  }
+
+  private static Mac macOf(String clusterSecret) {
     try {
-      mac = Mac.getInstance(ALGORITHM);
+      Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(new SecretKeySpec(clusterSecret.getBytes(StandardCharsets.UTF_8), ALGORITHM));
+      return mac;
     } catch (GeneralSecurityException e) {
       throw new AssertionError("every JVM has " + ALGORITHM, e);
     }
   }
 
-  LeaseToken seal(LeaseToken lease, String queue) {
-    return lease.withSeal(sealOf(lease.key(), queue));
+  synchronized LeaseToken seal(LeaseToken lease, String queue) {
+    return lease.withSeal(sealOf(macs().getFirst(), lease.key(), queue));
   }
 
-  boolean isOf(LeaseToken lease, String queue) {
-    return lease.seal() == sealOf(lease.key(), queue);
+  synchronized boolean isOf(LeaseToken lease, String queue) {
+    for (Mac mac : macs()) {
+      if (lease.seal() == sealOf(mac, lease.key(), queue)) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private synchronized long sealOf(JobKey key, String queue) {
+  private long sealOf(Mac mac, JobKey key, String queue) {
     mac.update(keyBytes.clear().putLong(key.hash()).putLong(key.sequence()).array());
     return ByteBuffer.wrap(mac.doFinal(queue.getBytes(StandardCharsets.UTF_8))).getLong();
   }

@@ -2,11 +2,15 @@ package io.tidewater.server.security;
 
 import io.tidewater.protocol.access.Token;
 import io.tidewater.protocol.access.Tokens;
+import io.tidewater.transport.Connection;
 import io.tidewater.transport.TransportException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -19,19 +23,26 @@ public final class Security {
 
   private final @Nullable Tls tls;
   private final @Nullable Path tokensFile;
-  private final String clusterSecret;
+  private final PeerLinks peerLinks = new PeerLinks();
+
+  /** The first is the one that this node shows. */
+  private volatile List<String> clusterSecrets = List.of("");
+
   private volatile Tokens tokens = Tokens.OPEN;
   private @Nullable TokenFile loaded;
+  private List<Token> inForce = List.of();
   private String lastProblem = "";
 
   public Security(@Nullable Path tlsFolder, @Nullable Path tokensFile) throws IOException {
     this.tls = tlsFolder == null ? null : new Tls(tlsFolder);
     this.tokensFile = tokensFile;
     if (tokensFile != null) {
-      loaded = TokenFile.read(tokensFile);
-      tokens = loaded.toTokens();
+      TokenFile file = TokenFile.read(tokensFile);
+      loaded = file;
+      clusterSecrets = file.clusterSecrets();
+      inForce = file.tokensAt(Instant.now());
+      tokens = new Tokens(inForce);
     }
-    clusterSecret = loaded == null ? "" : loaded.clusterSecret();
   }
 
   public @Nullable Tls tls() {
@@ -42,39 +53,55 @@ public final class Security {
     return tokens;
   }
 
-  /** Empty without tokens. It stays as it was at the start. */
+  /** What this node shows its peers. Empty without tokens. */
   public String clusterSecret() {
-    return clusterSecret;
+    return clusterSecrets.getFirst();
   }
 
-  public void reloadCertificates() {
+  /** Reads the files again, and returns whether the tokens have changed. */
+  public synchronized boolean reload() {
     if (tls != null) {
       tls.reload();
     }
+    TokenFile file = readTokens();
+    peerLinks.closeUnless(this::objectionTo);
+    if (file == null) {
+      return false;
+    }
+    List<Token> latest = file.tokensAt(Instant.now());
+    if (latest.equals(inForce)) {
+      return false;
+    }
+    inForce = latest;
+    tokens = new Tokens(latest);
+    return true;
   }
 
-  /** Returns whether the tokens have changed. A file that cannot be read changes nothing. */
-  public synchronized boolean reloadTokens() {
+  /** A file that cannot be read changes nothing. */
+  private @Nullable TokenFile readTokens() {
     if (tokensFile == null) {
-      return false;
+      return null;
     }
     try {
       TokenFile latest = TokenFile.read(tokensFile);
       lastProblem = "";
-      if (latest.equals(loaded)) {
-        return false;
+      if (!latest.equals(loaded)) {
+        if (!clusterSecrets.contains(latest.clusterSecret())) {
+          LOG.warn(
+              "cluster_secret was replaced in one step, so nodes refuse each other until all have"
+                  + " this file, and running jobs may run again; use `tidewater token rotate-cluster`");
+        }
+        loaded = latest;
+        clusterSecrets = latest.clusterSecrets();
+        LOG.info("Loaded {} tokens from {}", latest.tokens().size(), tokensFile);
       }
-      loaded = latest;
-      tokens = latest.toTokens();
-      LOG.info("Loaded {} tokens from {}", latest.tokens().size(), tokensFile);
-      return true;
     } catch (IOException e) {
       if (!e.toString().equals(lastProblem)) {
         lastProblem = e.toString();
         LOG.warn("Keeping the present tokens: {}", lastProblem);
       }
-      return false;
     }
+    return loaded;
   }
 
   /** Null where no token is needed. */
@@ -88,21 +115,42 @@ public final class Security {
       throw unauthorized(
           secret.isEmpty() ? "this cluster needs a token" : "the token is not valid");
     }
-    return new Guard.Pass(token, new LeaseSeals(clusterSecret));
+    return new Guard.Pass(token, new LeaseSeals(() -> clusterSecrets));
   }
 
-  public void admitPeer(@Nullable SSLSession session, String secret) throws TransportException {
-    if (!MessageDigest.isEqual(
-        secret.getBytes(StandardCharsets.UTF_8), clusterSecret.getBytes(StandardCharsets.UTF_8))) {
-      throw unauthorized("the two nodes do not have the same cluster_secret in their --tokens");
+  /** The connection is closed if its secret is later withdrawn, or its certificate revoked. */
+  public void admitPeer(Connection connection, String secret) throws TransportException {
+    String objection = objectionTo(connection, secret);
+    if (objection != null) {
+      throw unauthorized(objection);
     }
+    peerLinks.add(connection, secret);
+  }
+
+  /** The connection is closed if the other node's certificate is later revoked. */
+  public void noteDialled(Connection connection) {
+    peerLinks.add(connection, null);
+  }
+
+  /** The secret is null if this node has dialled. */
+  private @Nullable String objectionTo(Connection peer, @Nullable String secret) {
+    if (secret != null && clusterSecrets.stream().noneMatch(own -> areEqual(own, secret))) {
+      return "the two nodes do not have the same cluster_secret in their --tokens";
+    }
+    SSLSession session = peer.tlsSession();
     try {
-      if (session != null) {
-        session.getPeerCertificates();
-      }
+      return session == null || tls == null
+          ? null
+          : tls.objectionTo((X509Certificate) session.getPeerCertificates()[0]);
     } catch (SSLPeerUnverifiedException e) {
-      throw unauthorized("a node must present a certificate of the cluster's authority");
+      // A dial has none until its handshake ends, which makes the same check.
+      return secret == null ? null : "a node must present a certificate of the cluster's authority";
     }
+  }
+
+  private static boolean areEqual(String secret, String other) {
+    return MessageDigest.isEqual(
+        secret.getBytes(StandardCharsets.UTF_8), other.getBytes(StandardCharsets.UTF_8));
   }
 
   private static TransportException unauthorized(String reason) {

@@ -3,20 +3,27 @@ package io.tidewater.server.security;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Set;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A node's TLS contexts, from PEM files in one folder. Whoever holds a certificate of the cluster's
- * authority counts as a node. Thread-safe.
- */
+/** A node's TLS contexts, from PEM files in one folder. Thread-safe. */
 public final class Tls {
   public static final String AUTHORITY = "ca.pem";
   public static final String CERTIFICATE = "node.pem";
   public static final String KEY = "node-key.pem";
+
+  /** Certificates that no longer pass as a node's. The file may be missing. */
+  public static final String REVOKED = "revoked.pem";
+
+  /** As a certificate's CN or OU, it says that this is a node's. */
+  public static final String NODE_NAME = "Tidewater node";
 
   private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
 
@@ -25,6 +32,7 @@ public final class Tls {
       SslContext nativePort,
       SslContext httpPort,
       SslContext dialling,
+      NodeTrust trust,
       Instant expiry) {}
 
   private final Path folder;
@@ -38,7 +46,7 @@ public final class Tls {
 
   Tls(Path folder) throws IOException {
     this.folder = folder;
-    loaded = load(folder, TlsFiles.read(folder), false);
+    loaded = load(folder, TlsFiles.read(folder), null);
   }
 
   /** It asks for a certificate, which peers have and clients do not. */
@@ -60,12 +68,17 @@ public final class Tls {
     return loaded.expiry();
   }
 
+  /** Why one of the authority's certificates does not pass as a node's, or null. */
+  @Nullable String objectionTo(X509Certificate peer) {
+    return loaded.trust().objectionTo(peer);
+  }
+
   /** New connections use the files as they are now, unless those would not work. Open ones stay. */
   synchronized void reload() {
     try {
       TlsFiles latest = TlsFiles.read(folder);
       if (!latest.equals(loaded.files())) {
-        loaded = load(folder, latest, true);
+        loaded = load(folder, latest, loaded);
         LOG.info("Loaded a certificate from {}, valid until {}", folder, expiry());
       }
       lastProblem = "";
@@ -77,14 +90,31 @@ public final class Tls {
     }
   }
 
-  private static Loaded load(Path folder, TlsFiles files, boolean verify) throws IOException {
+  private static Loaded load(Path folder, TlsFiles files, @Nullable Loaded before)
+      throws IOException {
     try {
-      if (verify) {
-        files.verify();
+      files.verify();
+      NodeTrust trust = files.trust();
+      // Peers would go by the subject that this node has had.
+      String objection =
+          before == null
+              ? null
+              : new NodeTrust(before.trust().ownSubject(), Set.of()).objectionTo(files.own());
+      if (objection != null) {
+        throw new CertificateException(objection);
+      }
+      if (trust.revoked().contains(files.own().getPublicKey())) {
+        LOG.error(
+            "This node's own certificate is revoked, so its peers refuse it; give it a new one");
       }
       return new Loaded(
-          files, files.nativePort(), files.httpPort(), files.dialling(), files.expiry());
-    } catch (SSLException | CertificateException | IllegalArgumentException e) {
+          files,
+          files.nativePort(),
+          files.httpPort(),
+          files.dialling(trust),
+          trust,
+          files.expiry());
+    } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException("cannot use the TLS files in " + folder + ": " + e.getMessage(), e);
     }
   }

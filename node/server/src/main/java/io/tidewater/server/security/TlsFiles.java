@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -21,15 +22,20 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 
-/** The text of a node's three PEM files, as read at one moment. */
-record TlsFiles(String authority, String certificate, String key) {
+/** The text of a node's PEM files, as read at one moment. */
+record TlsFiles(String authority, String certificate, String key, String revoked) {
   static TlsFiles read(Path folder) throws IOException {
+    Path revoked = folder.resolve(Tls.REVOKED);
     return new TlsFiles(
         textOf(folder.resolve(Tls.AUTHORITY)),
         textOf(folder.resolve(Tls.CERTIFICATE)),
-        textOf(folder.resolve(Tls.KEY)));
+        textOf(folder.resolve(Tls.KEY)),
+        Files.notExists(revoked) ? "" : textOf(revoked));
   }
 
   private static String textOf(Path file) throws IOException {
@@ -47,8 +53,34 @@ record TlsFiles(String authority, String certificate, String key) {
     return server().build();
   }
 
-  SslContext dialling() throws SSLException {
-    return client().endpointIdentificationAlgorithm("HTTPS").build();
+  SslContext dialling(NodeTrust trust) throws IOException, GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    for (X509Certificate each : certificatesIn(authority)) {
+      authorities.setCertificateEntry("authority " + authorities.size(), each);
+    }
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(authorities);
+    return client()
+        .trustManager(trust.narrow((X509ExtendedTrustManager) factory.getTrustManagers()[0]))
+        .endpointIdentificationAlgorithm("HTTPS")
+        .build();
+  }
+
+  X509Certificate own() throws CertificateException {
+    return certificatesIn(certificate).getFirst();
+  }
+
+  NodeTrust trust() throws CertificateException {
+    try {
+      return new NodeTrust(
+          own().getSubjectX500Principal(),
+          certificatesIn(revoked).stream()
+              .map(X509Certificate::getPublicKey)
+              .collect(Collectors.toSet()));
+    } catch (CertificateException e) {
+      throw new CertificateException(Tls.REVOKED + " must hold only certificates, in PEM", e);
+    }
   }
 
   /** When the node's certificate, or one that it depends on, runs out. */

@@ -11,10 +11,14 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -29,12 +33,32 @@ import tools.jackson.databind.json.JsonMapper;
  * The file of tokens, of which every node has a copy.
  *
  * @param clusterSecret proves one node to another and seals leases; no client ever has it
+ * @param nextClusterSecret is accepted too, before any node uses it
+ * @param previousClusterSecret is accepted too, while some node may still use it
  */
-public record TokenFile(String clusterSecret, List<Entry> tokens) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record TokenFile(
+    String clusterSecret,
+    @Nullable String nextClusterSecret,
+    @Nullable String previousClusterSecret,
+    List<Entry> tokens) {
+  /** The secret that a token had before it was rotated, which is valid until that time. */
+  public record Previous(String secret, Instant until) {
+    public Previous {
+      checkSecret("a previous secret", secret);
+      Objects.requireNonNull(until);
+    }
+
+    @Override
+    public String toString() {
+      return "a secret until " + until;
+    }
+  }
+
   private static final int SECRET_CHARS_MIN = 16;
   private static final String SHAPE =
       "expected JSON with cluster_secret and tokens, each token with name, secret,"
-          + " and any of produce, work, admin, read and inspect";
+          + " and any of produce, work, admin, read, inspect and previous";
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -54,7 +78,8 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
       List<String> work,
       List<String> admin,
       List<String> read,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> inspect) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> inspect,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Previous previous) {
     /** A right that the file leaves out is on no queue. */
     public Entry {
       produce = orNone(produce);
@@ -70,14 +95,39 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
       checkSecret("the secret of token " + name, secret);
     }
 
+    public Entry(
+        String name,
+        String secret,
+        List<String> produce,
+        List<String> work,
+        List<String> admin,
+        List<String> read,
+        List<String> inspect) {
+      this(name, secret, produce, work, admin, read, inspect, null);
+    }
+
+    public Entry withSecrets(String present, @Nullable Previous earlier) {
+      return new Entry(name, present, produce, work, admin, read, inspect, earlier);
+    }
+
+    /** Null once the overlap has ended. */
+    public @Nullable Previous previousAt(Instant now) {
+      return previous != null && now.isBefore(previous.until()) ? previous : null;
+    }
+
+    private Stream<Token> tokensAt(Instant now) {
+      Stream<String> earlier = Stream.ofNullable(previousAt(now)).map(Previous::secret);
+      return Stream.concat(Stream.of(secret), earlier).map(this::toToken);
+    }
+
     private static List<String> orNone(@Nullable List<String> queues) {
       return queues == null ? List.of() : queues;
     }
 
-    Token toToken() {
+    private Token toToken(String withSecret) {
       return new Token(
           name,
-          secret,
+          withSecret,
           Map.of(
               Right.PRODUCE,
               Set.copyOf(produce),
@@ -99,7 +149,46 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
 
   public TokenFile {
     checkSecret("cluster_secret", clusterSecret);
-    var _ = new Tokens(tokens.stream().map(Entry::toToken).toList());
+    if (nextClusterSecret != null) {
+      checkSecret("next_cluster_secret", nextClusterSecret);
+    }
+    if (previousClusterSecret != null) {
+      checkSecret("previous_cluster_secret", previousClusterSecret);
+    }
+    Set<String> names = new HashSet<>();
+    for (Entry token : tokens) {
+      if (!names.add(token.name())) {
+        throw new IllegalArgumentException(token + " has the name of another");
+      }
+    }
+    var _ = new Tokens(tokens.stream().flatMap(each -> each.tokensAt(Instant.MIN)).toList());
+  }
+
+  public TokenFile(String clusterSecret, List<Entry> tokens) {
+    this(clusterSecret, null, null, tokens);
+  }
+
+  public TokenFile with(List<Entry> changed) {
+    return new TokenFile(clusterSecret, nextClusterSecret, previousClusterSecret, changed);
+  }
+
+  /**
+   * The next of the three steps that change the cluster's secret. Nodes whose files are one step
+   * apart accept each other.
+   */
+  public TokenFile rotatedByAStep() {
+    if (nextClusterSecret != null) {
+      return new TokenFile(nextClusterSecret, null, clusterSecret, tokens);
+    }
+    return new TokenFile(
+        clusterSecret, previousClusterSecret == null ? newSecret() : null, null, tokens);
+  }
+
+  /** All that are accepted, and first the one in use. */
+  List<String> clusterSecrets() {
+    return Stream.of(clusterSecret, nextClusterSecret, previousClusterSecret)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private static void checkSecret(String what, String secret) {
@@ -174,8 +263,8 @@ public record TokenFile(String clusterSecret, List<Entry> tokens) {
     }
   }
 
-  Tokens toTokens() {
-    return new Tokens(tokens.stream().map(Entry::toToken).toList());
+  List<Token> tokensAt(Instant now) {
+    return tokens.stream().flatMap(each -> each.tokensAt(now)).toList();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.tidewater.server.rehearsal.HostedNode;
 import io.tidewater.server.runtime.Loops;
 import io.tidewater.server.runtime.Strand;
 import io.tidewater.server.runtime.SystemClock;
+import io.tidewater.server.security.Security;
 import io.tidewater.transport.Acceptor;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Handshake;
@@ -58,7 +59,7 @@ class PeersTest implements Acceptor, Receiver {
               wire,
               book,
               new SystemClock(),
-              "",
+              new Security(null, null),
               limits,
               (_, _) -> Optional.empty())
           .send(-1, new ConsensusMessage.Urgent(List.of(), null));

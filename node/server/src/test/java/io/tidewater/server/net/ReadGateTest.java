@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.transport.SpareTurn;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadGateTest {
   private static final int MIB = 1 << 20;
@@ -37,9 +36,6 @@ class ReadGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-callers-hold-up-other-tokens",
-      withExceptions = AssertionError.class)
   void soDoTwoTokens() {
     new Client().gate.incomplete(MIB, 100, false);
     token = "second";

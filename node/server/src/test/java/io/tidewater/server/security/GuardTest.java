@@ -59,7 +59,7 @@ class GuardTest {
     Client(String queue, Right... rights) {
       Map<Right, Set<String>> grants = new EnumMap<>(Right.class);
       Stream.of(rights).forEach(right -> grants.put(right, Set.of(queue)));
-      var pass = new Guard.Pass(new Token("t", "s", grants), new LeaseSeals(SECRET));
+      var pass = new Guard.Pass(new Token("t", "s", grants), new LeaseSeals(() -> List.of(SECRET)));
       guard = new Guard(pass, this, (_, message) -> passed.add(message));
     }
 
@@ -206,7 +206,7 @@ class GuardTest {
 
   @Test
   void aLeaseKeepsItsSealWhileAnotherThreadSealsOthers() {
-    var seals = new LeaseSeals(SECRET);
+    var seals = new LeaseSeals(() -> List.of(SECRET));
     Stream<LeaseToken> sealed =
         LongStream.range(0, 100_000)
             .parallel()

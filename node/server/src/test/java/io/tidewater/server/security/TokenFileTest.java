@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,8 +25,38 @@ class TokenFileTest {
     new TokenFile(SECRET, List.of(entry)).write(file);
     Security security = new Security(null, file);
     Files.writeString(file, "null\n");
-    assertThat(security.reloadTokens()).isFalse();
+    assertThat(security.reload()).isFalse();
     assertThat(security.tokens().bySecret(SECRET)).isNotNull();
+  }
+
+  @Test
+  void aPreviousSecretIsValidUntilItsTimeThoughTheFileStaysAsItIs(@TempDir Path folder)
+      throws Exception {
+    Path file = folder.resolve("tokens.json");
+    var previous = new TokenFile.Previous(SECRET, Instant.now().plusSeconds(2));
+    var entry =
+        new TokenFile.Entry("a", SECRET, List.of(), List.of(), List.of(), List.of(), List.of());
+    new TokenFile(SECRET, List.of(entry.withSecrets(SECRET + "new", previous))).write(file);
+    Security security = new Security(null, file);
+    assertThat(security.tokens().byName("a")).hasSize(2);
+
+    Thread.sleep(Duration.between(Instant.now(), previous.until()).plusMillis(10));
+
+    assertThat(security.reload()).isTrue();
+    assertThat(security.tokens().bySecret(SECRET)).isNull();
+    assertThat(security.tokens().bySecret(SECRET + "new")).isNotNull();
+  }
+
+  @Test
+  void nodesThatAreAStepApartAcceptEachOtherAndInTheEndNotTheOldSecret() {
+    TokenFile file = new TokenFile(SECRET, List.of());
+    for (int step = 1; step <= 3; step++) {
+      TokenFile next = file.rotatedByAStep();
+      assertThat(file.clusterSecrets()).contains(next.clusterSecret());
+      assertThat(next.clusterSecrets()).contains(file.clusterSecret());
+      file = next;
+    }
+    assertThat(file.clusterSecrets()).hasSize(1).doesNotContain(SECRET);
   }
 
   @ParameterizedTest
