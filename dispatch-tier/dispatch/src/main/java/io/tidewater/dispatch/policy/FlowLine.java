@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Flows in a binary heap, the least key first. Each job moves its flow several times, and the keys
@@ -33,6 +34,15 @@ final class FlowLine<D extends Demand> {
   /** In no useful order, and only until the next change. */
   List<Flow<D>> members() {
     return flows;
+  }
+
+  /** The least key first. */
+  List<Flow<D>> inOrder() {
+    return IntStream.range(0, size())
+        .boxed()
+        .sorted((a, b) -> precedes(a, b) ? -1 : precedes(b, a) ? 1 : 0)
+        .map(flows::get)
+        .toList();
   }
 
   /** Among equal keys the flow that was opened first goes first. */

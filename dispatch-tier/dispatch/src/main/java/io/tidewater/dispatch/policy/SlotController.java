@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * ConcurrencySearch} holds back the types that overload their downstream.
  */
 public final class SlotController<D extends Demand> {
-  /** A review visits every waiting flow, and among very many it would take the whole thread. */
-  private static final long REVIEW_GAP_PER_FLOW = NOISE / 4_096;
+  /** A review visits every waiting flow, and among very many one step could outlast a start lease. */
+  private static final int FLOWS_PER_STEP = 4_096;
 
   private final Slots slots;
   private final Shares shares;
@@ -41,6 +41,11 @@ public final class SlotController<D extends Demand> {
 
   /** The most jobs that the shared tiers have run since the last review. */
   private int sharedPeak;
+
+  // The review that is under way, and what it has found so far.
+  private ArrayDeque<Flow<D>> unreviewed = new ArrayDeque<>(0);
+  private boolean sluggishWait;
+  private int lateOnTrial;
 
   private long reviewedAt = NEVER;
   private @Nullable Flow<D> chosenToCatchUp;
@@ -84,25 +89,46 @@ public final class SlotController<D extends Demand> {
 
   /** Precedes each round of starts. Time alone makes jobs overdue, and types behind. */
   public void review(long now) {
-    if (now - reviewedAt < Math.max(NOISE, waiting.count() * REVIEW_GAP_PER_FLOW)) {
+    if (now - reviewedAt < NOISE) {
       return;
     }
     reviewedAt = now;
+    if (unreviewed.isEmpty()) {
+      beginReview(now);
+    }
+    for (int left = FLOWS_PER_STEP; left > 0 && !unreviewed.isEmpty(); left--) {
+      Flow<D> flow = unreviewed.remove();
+      if (flow.isWaiting()) {
+        review(flow, now);
+      }
+    }
+    if (unreviewed.isEmpty()) {
+      endReview(now);
+    }
+  }
+
+  private void beginReview(long now) {
     running.visitStartedBefore(now - LONG_RUN, run -> tellPeers(run.flow(), now));
     waiting.divide(sharedPeak, running.in(Tier.CATCHING_UP));
     sharedPeak = running.shared();
-    boolean sluggishWait = false;
-    int lateOnTrial = 0;
-    for (Flow<D> flow : waiting.all()) {
-      if (flow.place().tier() == Tier.TRIAL) {
-        // Its suspicion grows with time.
-        place(flow, tierIfReady(flow, now), now);
-      } else {
-        offer(flow, now);
-      }
-      lateOnTrial += flow.place().tier() == Tier.TRIAL && flow.strikes(now) > 0 ? 1 : 0;
-      sluggishWait |= flow.isSluggish() && flow.isWaiting();
+    sluggishWait = false;
+    lateOnTrial = 0;
+    unreviewed = new ArrayDeque<>(waiting.all());
+  }
+
+  private void review(Flow<D> flow, long now) {
+    if (flow.place().tier() == Tier.TRIAL) {
+      // Its suspicion grows with time.
+      place(flow, tierIfReady(flow, now), now);
+    } else {
+      offer(flow, now);
     }
+    lateOnTrial += flow.place().tier() == Tier.TRIAL && flow.strikes(now) > 0 ? 1 : 0;
+    sluggishWait |= flow.isSluggish() && flow.isWaiting();
+  }
+
+  private void endReview(long now) {
+    unreviewed = new ArrayDeque<>(0);
     trialsToTry.clear();
     trialsToTry.addAll(waiting.in(Tier.TRIAL));
     // A few types have a late job by chance in any busy pool.

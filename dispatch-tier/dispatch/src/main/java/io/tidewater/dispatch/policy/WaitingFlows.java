@@ -82,9 +82,7 @@ final class WaitingFlows<D extends Demand> {
 
   /** By rank. */
   List<Flow<D>> in(Tier tier) {
-    return countIn(tier) == 0
-        ? List.of()
-        : flowsIn(tier).members().stream().sorted(WaitingFlows::byRank).toList();
+    return countIn(tier) == 0 ? List.of() : flowsIn(tier).inOrder();
   }
 
   List<Flow<D>> all() {
