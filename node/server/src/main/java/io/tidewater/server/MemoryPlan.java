@@ -100,6 +100,8 @@ public record MemoryPlan(long totalBytes, long heapBytes, long dispatchBytes) {
       long usualMib = Math.max(1024, heapBytes * 2 / 3 / MIB);
       return List.of(
           "-XX:+UseZGC",
+          // It uses only as many as it needs. With one, busy cores let the heap fill and all stall.
+          "-XX:ConcGCThreads=" + Math.max(4, Math.ceilDiv(cores, 4)),
           "-Xms128m",
           "-XX:SoftMaxHeapSize=" + usualMib + "m",
           "-D" + HeapGrowth.PROPERTY + "=" + usualMib * MIB,

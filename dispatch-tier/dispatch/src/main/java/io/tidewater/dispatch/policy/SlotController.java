@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * ConcurrencySearch} holds back the types that overload their downstream.
  */
 public final class SlotController<D extends Demand> {
-  /** A review visits every waiting flow, and among very many one step could outlast a start lease. */
+  /**
+   * A review visits every waiting flow, and among very many one step could outlast a start lease.
+   */
   private static final int FLOWS_PER_STEP = 4_096;
 
   private final Slots slots;
