@@ -141,6 +141,11 @@ final class ServerOptions {
     } catch (UserError e) {
       throw new CommandLine.ParameterException(command.commandLine(), e.getMessage(), e);
     }
+    if (settings.isEmpty()) {
+      // A file that a tool has failed to fill would start a node on another directory and address.
+      throw new CommandLine.ParameterException(
+          command.commandLine(), file + " has no settings; fill it, or leave out --config");
+    }
     command.defaultValueProvider(
         setting -> settings.get(((CommandLine.Model.OptionSpec) setting).longestName()));
   }

@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -122,6 +123,24 @@ class CommandProcessesTest {
         .filteredOn(entry -> !entry.matches("|TIDEWATER_JOB_.*|TRACE.*"))
         .containsExactlyInAnyOrderElementsOf(
             given.entrySet().stream().map(String::valueOf).toList());
+  }
+
+  @Test
+  void aSitesOptionsForTheJvmStayOutOfACommandsOutput() throws Exception {
+    ProcessBuilder status = Run.command(cluster);
+    status.command(Run.launcher(folder).toString(), "status", "--json");
+    status.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    status.environment().put("TIDEWATER_JAVA_OPTS", "-Xshare:off");
+ status.environment().put("JAVA_TOOL_OPTIONS", "-XX:+UseG1GC -Xlog:gc -XX:+PrintCommandLineFlags");
+
+    assertThat(Run.of(status, "").ok()).startsWith("{").hasLineCount(1);
+  }
+
+  @Test
+  void anEmptyFileIsNotTakenForTheDefaultSettings() throws Exception {
+    Path file = Files.writeString(folder.resolve("empty.conf"), "# Nothing yet.\n");
+
+    assertThat(Run.of("server", "--config", file.toString(), "--print-jvm-flags").err()).contains(file + " has no settings");
   }
 
   @Test
