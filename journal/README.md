@@ -17,6 +17,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How does a released record gain a field? | [extensible-records](extensible-records.md) |
 | Where is a job's life defined? | [job-lifecycle](job-lifecycle.md) |
 | Who raises the cluster's format, and how is a rollback kept possible? | [self-raising-format](self-raising-format.md) |
+| How is a secret replaced with no stop, and who writes an audit line? | [rotating-secrets](rotating-secrets.md) |
+| What does a site's own set-up do to a start? | [starting-anywhere](starting-anywhere.md) |
 | Why does 0.5.0 serve only format 7, and what does its one stop cost? | [one-stop-upgrade](one-stop-upgrade.md) |
 
 ## Keeping every job

@@ -11,7 +11,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [One `accept-risk` also covered the next loss](acceptance-covers-next-loss.md)
 - [After an accepted loss, jobs that were cancelled while they ran came back](accepted-loss-reruns-cancelled-running-jobs.md)
 - [A gateway went on with an extension that it had answered, and cut a later lease short](answered-extend-goes-on-and-shortens-lease.md)
-- [Any certificate from the authority passes as a node's](any-certificate-passes-as-a-nodes.md)
+- [Any certificate from the authority passed as a node's](any-certificate-passes-as-a-nodes.md)
 - [A job that was redriven during a backup was restored with a false dead letter](backup-doubles-redriven-job.md)
 - [A backup of a cluster at its quota dropped the ticks that it owed](backup-drops-owed-ticks.md)
 - [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](backup-drops-salvaged-ordered-jobs.md)

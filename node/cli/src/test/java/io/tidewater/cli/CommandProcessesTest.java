@@ -1,9 +1,9 @@
 package io.tidewater.cli;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -131,7 +131,9 @@ class CommandProcessesTest {
     status.command(Run.launcher(folder).toString(), "status", "--json");
     status.environment().put("JAVA_HOME", System.getProperty("java.home"));
     status.environment().put("TIDEWATER_JAVA_OPTS", "-Xshare:off");
- status.environment().put("JAVA_TOOL_OPTIONS", "-XX:+UseG1GC -Xlog:gc -XX:+PrintCommandLineFlags");
+    status
+        .environment()
+        .put("JAVA_TOOL_OPTIONS", "-XX:+UseG1GC -Xlog:gc -XX:+PrintCommandLineFlags");
 
     assertThat(Run.of(status, "").ok()).startsWith("{").hasLineCount(1);
   }
@@ -140,7 +142,8 @@ class CommandProcessesTest {
   void anEmptyFileIsNotTakenForTheDefaultSettings() throws Exception {
     Path file = Files.writeString(folder.resolve("empty.conf"), "# Nothing yet.\n");
 
-    assertThat(Run.of("server", "--config", file.toString(), "--print-jvm-flags").err()).contains(file + " has no settings");
+    assertThat(Run.of("server", "--config", file.toString(), "--print-jvm-flags").err())
+        .contains(file + " has no settings");
   }
 
   @Test
