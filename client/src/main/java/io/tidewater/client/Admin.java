@@ -13,6 +13,8 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.TenantCount;
+import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
@@ -118,6 +120,11 @@ public final class Admin {
     return engine.await(() -> async.listWaiting(selection, limit, cursor));
   }
 
+  /** Likewise, for those of them that have failed and wait for another attempt. */
+  public JobPage listFailing(Selection selection, int limit, @Nullable String cursor) {
+    return engine.await(() -> async.listFailing(selection, limit, cursor));
+  }
+
   /** Makes dead letters new jobs at attempt 1, except those whose ID is in use. */
   public BulkOperation redrive(Selection selection) {
     return async.bulk(Operation.REDRIVE, selection);
@@ -157,6 +164,38 @@ public final class Admin {
   /** Every policy that is set, in order of name. */
   public Map<TypeName, Policy> policies() {
     return engine.await(async::policies);
+  }
+
+  void restorePolicy(TypeName name, Policy policy) {
+    engine.await(() -> async.changePolicy(name, PolicyChange.restoring(policy)));
+  }
+
+  /** The tenants with most jobs waiting, or failing, largest first. It takes under a second. */
+  public List<TenantCount> topTenants(TenantQuery query) {
+    return engine.await(() -> async.topTenants(query));
+  }
+
+  /** A tenant's pause, rate and concurrency. Those that are not set are null. */
+  public Policy tenant(String queue, String tenant) {
+    return engine.await(() -> async.tenant(queue, tenant));
+  }
+
+  /**
+   * Pauses or resumes a tenant's jobs of all the queue's types, or changes their rate or their
+   * concurrency across the cluster. The edit may set nothing else.
+   */
+  public Policy changeTenant(String queue, String tenant, PolicyEdit edit) {
+    return engine.await(() -> async.changeTenant(queue, tenant, edit.toChange()));
+  }
+
+  /** Lifts a tenant's pause and limits. */
+  public void deleteTenant(String queue, String tenant) {
+    engine.await(() -> async.changeTenant(queue, tenant, PolicyChange.DELETE));
+  }
+
+  /** The tenants of a queue, or with an empty name of all, that are paused or have a limit. */
+  public Map<TypeName, Policy> limitedTenants(String queue) {
+    return engine.await(() -> async.limitedTenants(queue));
   }
 
   /** Defines or replaces a limit that policies can then name. */

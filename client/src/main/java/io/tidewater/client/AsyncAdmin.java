@@ -21,6 +21,8 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.TenantCount;
+import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
@@ -34,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +120,11 @@ public final class AsyncAdmin {
     return step(Operation.LIST_WAITING, selection, false, limit, cursor);
   }
 
+  public CompletableFuture<JobPage> listFailing(
+      Selection selection, int limit, @Nullable String cursor) {
+    return step(Operation.LIST_FAILING, selection, false, limit, cursor);
+  }
+
   /** One step of a bulk operation, for a caller that keeps the cursor. The first has none. */
   public CompletableFuture<JobPage> step(
       Operation operation,
@@ -171,7 +177,7 @@ public final class AsyncAdmin {
                             name.equals(row.name()) || name.equals(row.name().wholeQueue())));
   }
 
-  private CompletableFuture<PolicyState> changePolicy(TypeName name, PolicyChange change) {
+  CompletableFuture<PolicyState> changePolicy(TypeName name, PolicyChange change) {
     String problem = change.check(name);
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
@@ -182,7 +188,37 @@ public final class AsyncAdmin {
   }
 
   public CompletableFuture<Map<TypeName, Policy>> policies() {
-    return presentTopology().thenApply(topology -> new TreeMap<>(topology.map().policies()));
+    return presentTopology().thenApply(topology -> topology.map().typePolicies());
+  }
+
+  public CompletableFuture<Policy> tenant(String queue, String tenant) {
+    TypeName name = TypeName.ofTenant(queue, Objects.requireNonNull(tenant, "tenant"));
+    return ask(ControlReply.PolicyFound.class, id -> new ControlRequest.GetPolicy(id, name))
+        .thenApply(found -> found.state().own());
+  }
+
+  public CompletableFuture<Policy> changeTenant(String queue, String tenant, PolicyChange change) {
+    TypeName name = TypeName.ofTenant(queue, Objects.requireNonNull(tenant, "tenant"));
+    PolicyChange own = change.clearingFalsePause();
+    PolicyChange exact = own.forNameInUse();
+    CompletableFuture<Boolean> isExact =
+        own.check(name) != null && exact.check(name) == null
+            ? isInUse(name.wholeQueue())
+            : CompletableFuture.completedFuture(false);
+    return isExact
+        .thenCompose(used -> changePolicy(name, used ? exact : own))
+        .thenApply(PolicyState::own);
+  }
+
+  public CompletableFuture<Map<TypeName, Policy>> limitedTenants(String queue) {
+    return presentTopology().thenApply(topology -> topology.map().tenantPolicies(queue));
+  }
+
+  public CompletableFuture<List<TenantCount>> topTenants(TenantQuery query) {
+    String problem = query.check();
+    return problem != null
+        ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
+        : engine.call(core -> core.topTenants(query));
   }
 
   /** Null deletes it. */

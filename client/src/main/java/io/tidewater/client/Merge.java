@@ -118,7 +118,10 @@ final class Merge implements Backups.Load {
     RestoredSettings.policiesOf(backup.start())
         .forEach((name, policy) -> {
           if (!policy.equals(map.policies().get(name))) {
-            names.add("policy " + name.queue() + "/" + name.type());
+            names.add(
+                name.tenant() == null
+                    ? "policy " + name.queue() + "/" + name.type()
+                    : "tenant " + name.queue() + "/" + name.tenant());
           }
         });
     backup

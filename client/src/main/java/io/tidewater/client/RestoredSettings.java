@@ -69,10 +69,11 @@ final class RestoredSettings {
             .filter(each -> !isOfRestore(each.getKey()))
             .mapToLong(each -> PolicyChange.bytesOf(each.getKey(), each.getValue()))
             .sum();
-    if (bytes > PolicyChange.POLICY_BYTES_MAX) {
+    long bytesMax = PolicyChange.POLICY_BYTES_MAX + PolicyChange.RESERVE_BYTES;
+    if (bytes > bytesMax) {
       throw refusal(
           "the cluster's policies and the backup's would take %d bytes of at most %d; delete some"
-              .formatted(bytes, PolicyChange.POLICY_BYTES_MAX));
+              .formatted(bytes, bytesMax));
     }
   }
 
@@ -104,11 +105,7 @@ final class RestoredSettings {
     // Those that shrink make room for the others.
     policies.entrySet().stream()
         .sorted(Comparator.comparing(each -> growthOf(each, map.policies()) >= 0))
-        .forEachOrdered(each ->
-            admin.changePolicy(
-                each.getKey().queue(),
-                each.getKey().type(),
-                PolicyChange.restoring(each.getValue())));
+        .forEachOrdered(each -> admin.restorePolicy(each.getKey(), each.getValue()));
   }
 
   void setSchedules() {

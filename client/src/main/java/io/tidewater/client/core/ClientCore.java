@@ -10,6 +10,8 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.TenantCount;
+import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.WorkerView;
 import io.tidewater.protocol.batch.BatchHandle;
@@ -312,6 +314,10 @@ public final class ClientCore {
             new SweepStart(
                 bound.millis(),
                 bound.silent().isEmpty() ? null : SweepCursor.START.under(bound).print()));
+  }
+
+  public CompletableFuture<List<TenantCount>> topTenants(TenantQuery query) {
+    return topology().thenCompose(topology -> TopTenants.ask(shardCalls, topology, query));
   }
 
   /** Takes one step, of at most {@code limit} jobs. The first has no cursor. */

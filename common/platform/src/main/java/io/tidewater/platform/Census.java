@@ -141,10 +141,13 @@ public final class Census {
     noteOldest(name, seen.oldestDueAtMillis());
     queueOf(name).running += seen.running();
     Row type = seen.cause() == Cause.NONE ? types.getOrDefault(name, unwanted) : want(name);
-    type.running = seen.running();
-    type.buffered = seen.buffered();
-    type.meanRunMicros = seen.meanRunMicros();
-    type.cause = seen.cause();
+    // A type's limited tenants are seen apart from it.
+    type.cause =
+        new Cause.View(seen.cause(), seen.buffered(), seen.running())
+            .combinedWith(new Cause.View(type.cause, type.buffered, type.running));
+    type.running += seen.running();
+    type.buffered += seen.buffered();
+    type.meanRunMicros = Math.max(type.meanRunMicros, seen.meanRunMicros());
   }
 
   /** For any thread, once the last slice has been taken. */

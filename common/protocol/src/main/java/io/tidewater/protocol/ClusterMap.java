@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +101,19 @@ public record ClusterMap(
     Map<K, V> some = new LinkedHashMap<>(all);
     some.keySet().removeIf(wanted.negate());
     return Collections.unmodifiableMap(some);
+  }
+
+  /** The policies of queues and types, in order of name. */
+  public SortedMap<TypeName, Policy> typePolicies() {
+    return new TreeMap<>(only(policies, name -> name.tenant() == null));
+  }
+
+  /** The policies of one queue's tenants, or with an empty name of all, in order of name. */
+  public SortedMap<TypeName, Policy> tenantPolicies(String queue) {
+    return new TreeMap<>(
+        only(
+            policies,
+            name -> name.tenant() != null && (queue.isEmpty() || queue.equals(name.queue()))));
   }
 
   public Map<String, Long> used() {

@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,20 @@ import org.jspecify.annotations.Nullable;
 public record Limit(double ratePerSecond, int concurrency) {
   public static final Limit NONE = new Limit(0, 0);
 
-  /** Within a queue: a type's own limit, or one that several types share. */
-  public record Name(String name, boolean shared) {}
+  /** Within a queue: a type's own limit, one that several types share, or a tenant's. */
+  public record Name(String name, boolean shared, @Extension(6101) @Nullable Boolean tenant) {
+    public Name(String name, boolean shared) {
+      this(name, shared, null);
+    }
+
+    public static Name ofTenant(String tenant) {
+      return new Name(tenant, false, true);
+    }
+
+    public boolean isOfTenant() {
+      return tenant != null;
+    }
+  }
 
   /** What is wrong with it as a shared limit, naming the field, or null. */
   public @Nullable String check() {

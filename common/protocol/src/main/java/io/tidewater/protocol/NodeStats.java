@@ -382,7 +382,9 @@ public record NodeStats(
     /** Its only workers hold jobs and are overdue to ask for more. They are full, or have died. */
     WORKERS_SILENT,
     /** The node that could tell has not answered, or the queue is changing its dispatcher. */
-    UNKNOWN;
+    UNKNOWN,
+    /** Some of its jobs are those of a tenant that is paused or at its limit. */
+    TENANT_LIMIT;
 
     /** What one node sees of a type. */
     public record View(Cause cause, long buffered, long running) {
@@ -404,7 +406,7 @@ public record NodeStats(
     private int weight() {
       return switch (this) {
         case NONE -> 0;
-        case ORDER_KEYS -> 1;
+        case ORDER_KEYS, TENANT_LIMIT -> 1;
         case NO_WORKERS -> 2;
         case UNKNOWN -> 3;
         case WORKERS_SILENT -> 4;

@@ -16,10 +16,16 @@ public enum Operation {
    * For the SQS endpoint: frees for good the IDs that {@link SqsLabels#LAST_DELETED} frees while it
    * is there. From cluster format 6.
    */
-  FORGET_IDS;
+  FORGET_IDS,
+  /** Those of {@link #LIST_WAITING} that have been charged an attempt. */
+  LIST_FAILING;
 
   /** Whether it returns the jobs, and changes nothing. */
   public boolean lists() {
-    return this == LIST_DEAD || this == EXPORT || this == LIST_WAITING || this == EXPORT_FINISHED;
+    return this == LIST_DEAD
+        || this == EXPORT
+        || this == LIST_WAITING
+        || this == LIST_FAILING
+        || this == EXPORT_FINISHED;
   }
 }

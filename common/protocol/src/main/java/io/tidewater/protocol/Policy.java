@@ -105,6 +105,11 @@ public record Policy(
     return Records.with(Policy.class, this, "keepFinishedMillis", millis);
   }
 
+  /** Whether it sets nothing but a pause, a rate or a concurrency. */
+  public boolean onlyHoldsBack() {
+    return withPaused(null).withRate(null).withConcurrency(null).equals(EMPTY);
+  }
+
   /** This policy, with its gaps filled from another. */
   public Policy over(Policy base) {
     return new Policy(

@@ -31,6 +31,12 @@ public record PolicyChange(
   /** All policies together, so that the map fits in a frame. Those of that queue count apart. */
   public static final long POLICY_BYTES_MAX = 3 << 20;
 
+  /**
+   * Room beyond that for the changes that hold jobs back, as an incident needs them whatever else
+   * is stored. Rates and concurrencies may take three quarters of it, and pauses all.
+   */
+  public static final long RESERVE_BYTES = 256 << 10;
+
   /** Clearing these fields clears the later ones too, which release 18101d19 cannot name. */
   public static final PolicyChange DELETE =
       new PolicyChange(
@@ -91,6 +97,14 @@ public record PolicyChange(
     return policy.equals(Policy.EMPTY) ? 0 : POLICIES.encode(new NamedPolicy(name, policy)).length;
   }
 
+  /** How much of the {@link #RESERVE_BYTES} it may use. */
+  public long reserveBytes() {
+    if (Boolean.TRUE.equals(restored) || set.withPaused(null).equals(Policy.EMPTY)) {
+      return RESERVE_BYTES;
+    }
+    return set.onlyHoldsBack() ? RESERVE_BYTES * 3 / 4 : 0;
+  }
+
   /** A compare-and-set. */
   public static PolicyChange replacing(Policy before, Policy after) {
     return new PolicyChange(after, DELETE.clear, before);
@@ -101,6 +115,16 @@ public record PolicyChange(
     return expected == null
         ? set.queueQuotaBytes() != null || clear.contains(Field.QUEUE_QUOTA_BYTES)
         : !Objects.equals(expected.queueQuotaBytes(), applyTo(expected).queueQuotaBytes());
+  }
+
+  /** For a tenant, which inherits nothing: it is not paused by having no such setting. */
+  public PolicyChange clearingFalsePause() {
+    if (!Boolean.FALSE.equals(set.paused())) {
+      return this;
+    }
+    List<Field> cleared = new ArrayList<>(clear);
+    cleared.add(Field.PAUSED);
+    return new PolicyChange(set.withPaused(null), cleared, expected, restored, nameInUse);
   }
 
   public Policy applyTo(Policy old) {
@@ -129,6 +153,7 @@ public record PolicyChange(
 
   /** What is wrong with making this change to the named policy, naming the field, or null. */
   public @Nullable String check(TypeName name) {
+    String tenant = name.tenant();
     boolean wholeQueue = name.type().equals(TypeName.ANY);
     List<Long> retries = Objects.requireNonNullElse(set.retryMillis(), List.of());
     List<@Nullable String> problems = new ArrayList<>();
@@ -138,7 +163,15 @@ public record PolicyChange(
             ? Limits::checkName
             : Limits::checkExactName;
     problems.add(checkName.apply("queue", name.queue()));
-    problems.add(wholeQueue ? null : checkName.apply("type", name.type()));
+    if (tenant != null) {
+      problems.add(Limits.checkTenant(tenant));
+      problems.add(
+          name.equals(TypeName.ofTenant(name.queue(), tenant)) && set.onlyHoldsBack()
+              ? null
+              : "a tenant has only paused, rate_per_s and concurrency, for all types of its queue");
+    } else if (!wholeQueue) {
+      problems.add(checkName.apply("type", name.type()));
+    }
     problems.add(checkRange("the length of retry_ms", retries.size(), 0, RETRIES_MAX));
     for (long wait : retries.subList(0, Math.min(retries.size(), RETRIES_MAX))) {
       problems.add(checkRange("each of retry_ms", wait, 0, Limits.DELAY_MILLIS_MAX));

@@ -27,7 +27,8 @@ public record SlowStart(long limit, long atMillis, long untilMillis, long claim)
 
   /** Tells a limit from the others of its queue. */
   public static long keyOf(Limit.Name limit) {
-    return Hashing.xxh3_64(limit.shared() ? 1 : 0).hashBytesToLong(limit.name().getBytes(UTF_8));
+    return Hashing.xxh3_64(limit.isOfTenant() ? 2 : limit.shared() ? 1 : 0)
+        .hashBytesToLong(limit.name().getBytes(UTF_8));
   }
 
   /** It replaces nothing, so to log it is only to read what is there. */

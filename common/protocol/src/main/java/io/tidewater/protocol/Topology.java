@@ -35,6 +35,9 @@ public final class Topology {
   /** Only of the queues that the map lists, which bounds it. */
   private final Map<String, List<Integer>> rankings = new ConcurrentHashMap<>();
 
+  /** Made when first asked for, which a client never does. */
+  private volatile @Nullable LimitedTenants limitedTenants;
+
   public Topology(ClusterMap map) {
     this(map, List.of());
   }
@@ -196,11 +199,32 @@ public final class Topology {
     return names;
   }
 
+  /** The same for a lane. A limited tenant's own limit comes first. */
+  public List<Limit.Name> limitsOf(TypeName lane) {
+    List<Limit.Name> ofType = limitsOf(lane.queue(), lane.type());
+    String tenant = lane.tenant();
+    return tenant == null || limitOf(lane.queue(), Limit.Name.ofTenant(tenant)).equals(Limit.NONE)
+        ? ofType
+        : Stream.concat(Stream.of(Limit.Name.ofTenant(tenant)), ofType.stream()).toList();
+  }
+
+  public LimitedTenants limitedTenants() {
+    LimitedTenants known = limitedTenants;
+    if (known == null) {
+      known = new LimitedTenants(map.policies());
+      limitedTenants = known;
+    }
+    return known;
+  }
+
   public Limit limitOf(String queue, Limit.Name name) {
     if (name.shared()) {
       return map.defined().limits().getOrDefault(name.name(), Limit.NONE);
     }
-    PolicyInForce policy = policyOf(queue, name.name());
+    PolicyInForce policy =
+        name.isOfTenant()
+            ? PolicyInForce.of(limitedTenants().policyOf(queue, name.name()))
+            : policyOf(queue, name.name());
     return new Limit(policy.ratePerSecond(), policy.concurrency());
   }
 

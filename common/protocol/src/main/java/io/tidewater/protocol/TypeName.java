@@ -3,6 +3,8 @@ package io.tidewater.protocol;
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.protocol.wire.Extension;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  * lane has the type's own name.
  *
  * @param level only in the name of another lane
+ * @param tenant in the name of the lane that holds a {@linkplain LimitedTenants limited tenant's}
+ *     jobs, and in that of a tenant's policy
  */
-public record TypeName(String queue, String type, @Extension(742) @Nullable Priority level)
+public record TypeName(
+    String queue,
+    String type,
+    @Extension(742) @Nullable Priority level,
+    @Extension(value = 6100, advisory = true) @Nullable String tenant)
     implements Comparable<TypeName> {
   public static final String ANY = "*";
 
@@ -24,8 +32,25 @@ public record TypeName(String queue, String type, @Extension(742) @Nullable Prio
   /** It occurs in no UTF-8. */
   private static final byte BEFORE_LEVEL = (byte) 0xFE;
 
+  private static final Comparator<@Nullable String> TENANTS =
+      Comparator.nullsFirst(Comparator.naturalOrder());
+
   public TypeName(String queue, String type) {
     this(queue, type, null);
+  }
+
+  public TypeName(String queue, String type, @Nullable Priority level) {
+    this(queue, type, level, null);
+  }
+
+  /** The name of a tenant's policy. It has the empty type, which no job has. */
+  public static TypeName ofTenant(String queue, String tenant) {
+    return new TypeName(queue, "", null, tenant);
+  }
+
+  /** This lane's counterpart for a limited tenant, or with null for all the other tenants. */
+  public TypeName forTenant(@Nullable String other) {
+    return Objects.equals(tenant, other) ? this : new TypeName(queue, type, level, other);
   }
 
   public Priority priority() {
@@ -36,12 +61,12 @@ public record TypeName(String queue, String type, @Extension(742) @Nullable Prio
   public TypeName at(Priority priority) {
     return priority == priority()
         ? this
-        : new TypeName(queue, type, priority == Priority.NORMAL ? null : priority);
+        : new TypeName(queue, type, priority == Priority.NORMAL ? null : priority, tenant);
   }
 
   /** The type that this lane is part of. */
   public TypeName whole() {
-    return at(Priority.NORMAL);
+    return at(Priority.NORMAL).forTenant(null);
   }
 
   /** The type {@code *} of the same queue. */
@@ -55,7 +80,7 @@ public record TypeName(String queue, String type, @Extension(742) @Nullable Prio
 
   /** About what the characters take, in memory or encoded. */
   public int sizeBytes() {
-    return bytesOf(queue) + bytesOf(type);
+    return bytesOf(queue) + bytesOf(type) + (tenant == null ? 0 : bytesOf(tenant));
   }
 
   /**
@@ -95,19 +120,24 @@ public record TypeName(String queue, String type, @Extension(742) @Nullable Prio
     return other instanceof TypeName name
         && level == name.level
         && type.equals(name.type)
-        && queue.equals(name.queue);
+        && queue.equals(name.queue)
+        && Objects.equals(tenant, name.tenant);
   }
 
   /** An enum's own hash differs from run to run, and a simulation must not. */
   @Override
   public int hashCode() {
-    return 31 * queue.hashCode() + type.hashCode() + (level == null ? 0 : level.name().hashCode());
+    return 31 * queue.hashCode()
+        + type.hashCode()
+        + (level == null ? 0 : level.name().hashCode())
+        + 961 * Objects.hashCode(tenant);
   }
 
   @Override
   public int compareTo(TypeName other) {
     int byQueue = queue.compareTo(other.queue);
     int byType = byQueue != 0 ? byQueue : type.compareTo(other.type);
-    return byType != 0 ? byType : priority().compareTo(other.priority());
+    int byLevel = byType != 0 ? byType : priority().compareTo(other.priority());
+    return byLevel != 0 ? byLevel : TENANTS.compare(tenant, other.tenant);
   }
 }

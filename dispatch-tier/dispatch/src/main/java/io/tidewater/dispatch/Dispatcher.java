@@ -102,7 +102,7 @@ public final class Dispatcher implements Component {
     var pollers = new Pollers();
     inquests = new Inquests(self, platform.network(), pollers);
     leases = new Leases(platform.self(), clock, firstLeaseId, memory, agenda, strays, inquests);
-    earlierLeases = new EarlierLeases(leases);
+    earlierLeases = new EarlierLeases(leases, limiter);
     outbox = new Outbox(memory, agenda);
     scheduler = new Scheduler(agenda, leases, outbox, prefetcher);
     intake = new Intake(clock, memory, table, catalog, agenda, leases, prefetcher, expiries);
@@ -123,7 +123,7 @@ public final class Dispatcher implements Component {
     inquests.mapChanged(topology.map(), now());
     lender.topologyChanged(topology, now());
     catalog.topologyChanged(topology, now());
-    earlierLeases.topologyChanged();
+    earlierLeases.topologyChanged(topology, now());
     sessions.topologyChanged(topology);
   }
 
@@ -293,7 +293,7 @@ public final class Dispatcher implements Component {
         stats.add(
             TypeStats.of(
                 type, recorded.get(type), unheardOf.getOrDefault(type, 0), inherited, now)));
-    return stats;
+    return TypeStats.byType(stats);
   }
 
   /** Has the census visit the types that are here. */
@@ -305,7 +305,7 @@ public final class Dispatcher implements Component {
             census.walk(
                 queue.types().values(),
                 type -> {
-                  if (type.equals(queue.types().get(type.name()))) {
+                  if (type.equals(queue.find(type.laneName()))) {
                     census.add(TypeStats.of(type, null, 0, inherited, now()));
                   }
                 }));

@@ -1,5 +1,7 @@
 package io.tidewater.dispatch;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidewater.dispatch.policy.Reason;
 import io.tidewater.dispatch.state.BufferedJob;
 import io.tidewater.dispatch.state.Claim;
@@ -8,7 +10,9 @@ import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats.DispatchType;
 import io.tidewater.protocol.TypeName;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,31 @@ final class TypeStats {
         recorded);
   }
 
+  /** One row for each type, though its limited tenants have records of their own. */
+  static List<DispatchType> byType(List<DispatchType> records) {
+    Map<TypeName, DispatchType> types = new LinkedHashMap<>();
+    records.forEach(each -> types.merge(each.name(), each, TypeStats::sum));
+    return List.copyOf(types.values());
+  }
+
+  private static DispatchType sum(DispatchType one, DispatchType other) {
+    long oneDue = one.oldestDueAtMillis();
+    long otherDue = other.oldestDueAtMillis();
+    int recorded = requireNonNullElse(one.recorded(), 0) + requireNonNullElse(other.recorded(), 0);
+    return new DispatchType(
+        one.name(),
+        one.buffered() + other.buffered(),
+        one.running() + other.running(),
+        Math.max(one.meanRunMicros(), other.meanRunMicros()),
+        oneDue == 0 || otherDue == 0 ? oneDue + otherDue : Math.min(oneDue, otherDue),
+        viewOf(one).combinedWith(viewOf(other)),
+        recorded == 0 ? null : recorded);
+  }
+
+  private static Cause.View viewOf(DispatchType type) {
+    return new Cause.View(type.cause(), type.buffered(), type.running());
+  }
+
   private static Cause causeOf(JobType type, long now) {
     Cause hold = holdOn(type, now);
     if (hold == Cause.WORKERS_BUSY
@@ -51,7 +80,9 @@ final class TypeStats {
 
   private static Cause holdOn(JobType type, long now) {
     if (type.policy().paused()) {
-      return Cause.PAUSED;
+      return type.tenant() == null
+          ? Cause.PAUSED
+          : type.hasBacklog() ? Cause.TENANT_LIMIT : Cause.NONE;
     }
     if (type.breaker().isOpen()) {
       return hasWorkers(type, now) ? Cause.FAILING : Cause.NO_WORKERS;

@@ -469,7 +469,7 @@ final class FakeShard {
     boolean ends = !request.types().isEmpty() || asked.size() < request.count();
     listed.add(
         new Listed(
-            request.id(), found, ends ? null : new ListCursor(false, asked.getLast(), null)));
+            request.id(), found, ends ? null : new ListCursor(false, asked.getLast(), null, null)));
     feedSoon();
   }
 

@@ -71,7 +71,7 @@ final class InFlight {
     }
     JobRef resident = store.resident(sequence);
     lanes.remove(resident);
-    TypeName name = held.name();
+    TypeName name = held.name().forTenant(null);
     var out = new Dispatched(session, lanes.queue(name.queue()), name, resident);
 
     add(sequence, out).markFromEarlierRound();

@@ -147,7 +147,7 @@ final class JobStream {
   private void choose(Lane lane, JobRef job, List<Chosen> chosen) {
     Picks.Result dismissed = Picks.dismiss(job, leader, inFlight);
     int bytes = Picks.estimatedWeight(job);
-    if (dismissed == Picks.Result.PASSED_OVER) {
+    if (dismissed == Picks.Result.PASSED_OVER || relay.lanes().handsOver(lane, job)) {
       lane.take(job);
     } else if (dismissed != null || needsPull(job)) {
       lane.leaveToPulls();
@@ -199,7 +199,7 @@ final class JobStream {
     }
     inFlight.takeBack(session, job.sequence());
     if (!hasChanged && (record == null || !credit.awaitMoreFor(record.weightBytes()))) {
-      relay.lanes().lane(job.name()).leaveToPulls();
+      relay.lanes().lane(relay.lanes().tenants().nameOf(job)).leaveToPulls();
     }
   }
 }

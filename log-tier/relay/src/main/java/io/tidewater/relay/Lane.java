@@ -8,6 +8,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Position;
 import io.tidewater.log.store.resend.SortedLongs;
 import io.tidewater.platform.Invariant;
+import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Waiting;
@@ -33,6 +34,13 @@ final class Lane {
   private final QueueLanes queue;
   private final TypeName name;
   private final ShardStore store;
+
+  /** {@link Tenants#NONE} unless it is one of the {@link TenantLanes}. */
+  private final long tenant;
+
+  /** In a tenant's lane: no cold job with a status has been handed over from here on. */
+  private Position timedTo = Position.START;
+
   private final Consumer<Lane> onChange;
   private final SortedLongs residentPlain = new SortedLongs();
   private final TreeSet<JobRef> residentDelayed = new TreeSet<>(JobRef.BY_DUE_TIME);
@@ -99,6 +107,7 @@ final class Lane {
   Lane(QueueLanes queue, TypeName name, ShardStore store, Consumer<Lane> onChange) {
     this.queue = queue;
     this.name = name;
+    tenant = Tenants.numberOf(name.tenant());
     this.store = store;
     this.onChange = onChange;
   }
@@ -116,6 +125,14 @@ final class Lane {
 
   TypeName name() {
     return name;
+  }
+
+  long tenant() {
+    return tenant;
+  }
+
+  boolean isOfTenant() {
+    return tenant != Tenants.NONE;
   }
 
   void add(JobRef job) {
@@ -161,7 +178,7 @@ final class Lane {
   }
 
   private void noteTenantOf(JobRef job) {
-    if (turns == null && job.tenantIfAny() != null) {
+    if (turns == null && job.tenantIfAny() != null && !isOfTenant()) {
       turns();
       // Its dispatcher must hear that, in case it has a long line of the other jobs.
       announced = false;
@@ -266,6 +283,7 @@ final class Lane {
       coldPlainDueAtMillis = job.atMillis();
     }
     (job.status() == null ? coldPlain : coldTimed).rewind(position);
+    timedTo = job.status() == null ? timedTo : timedTo.max(position.next());
     if (job.status() != null && !isDelayed(job)) {
       coldRetries.rewind(position);
     }
@@ -302,6 +320,15 @@ final class Lane {
     rewindTimed(timed ? Position.START : Position.END);
   }
 
+  /** Plain cold jobs of an unknown age may wait from here on. */
+  void rewindPlain(Position to) {
+    if (to.compareTo(coldPlain.from()) < 0) {
+      coldPlainDueAtMillis = 0;
+    }
+    coldPlain.rewind(to);
+    changed();
+  }
+
   void rewindTimed(Position to) {
     coldTimed.rewind(to);
     coldRetries.rewind(to);
@@ -311,8 +338,9 @@ final class Lane {
     changed();
   }
 
+  /** A tenant's lane never is, as it is for the common lane to find jobs. */
   void markPartial() {
-    partial = true;
+    partial = !isOfTenant();
   }
 
   boolean isPartial() {
@@ -349,11 +377,14 @@ final class Lane {
     Position timedFrom = coldTimed.beginRead();
     Position retriesFrom = coldRetries.beginRead();
     readsAhead = retriesOnly && retriesFrom.compareTo(timedFrom) > 0;
-    disk.scan(
-        name,
+    var scan =
         new StoreReads.Scan(
-            coldPlain.beginRead(), readsAhead ? retriesFrom : timedFrom, count, timedAlways),
-        done);
+            coldPlain.beginRead(), readsAhead ? retriesFrom : timedFrom, count, timedAlways);
+    if (isOfTenant()) {
+      disk.scanTenant(name.forTenant(null), tenant, scan, timedTo, done);
+    } else {
+      disk.scan(name, scan, done);
+    }
   }
 
   /**

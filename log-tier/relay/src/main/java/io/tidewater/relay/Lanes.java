@@ -48,6 +48,7 @@ final class Lanes {
   private final Sessions sessions;
   private final LongSupplier budgetBytes;
   private final Peeks peeks;
+  private final TenantLanes tenants;
   private final LaneAlarms alarms = new LaneAlarms();
   private final ColdAlarms coldAlarms;
   private final Rescan rescan;
@@ -77,7 +78,14 @@ final class Lanes {
   private int tidyAtQueues = QUEUES_KEPT_MIN;
   private long tidyAtMillis;
 
-  Lanes(ShardStore store, Clock clock, Sessions sessions, Peeks peeks, LongSupplier budgetBytes) {
+  Lanes(
+      ShardStore store,
+      Clock clock,
+      Sessions sessions,
+      Peeks peeks,
+      TenantLanes tenants,
+      LongSupplier budgetBytes) {
+    this.tenants = tenants;
     this.store = store;
     this.clock = clock;
     this.sessions = sessions;
@@ -124,7 +132,9 @@ final class Lanes {
 
   Lane newLane(QueueLanes queue, TypeName name) {
     Lane lane = new Lane(queue, name, store, onChange);
-    if (overflowing) {
+    if (lane.isOfTenant()) {
+      tenants.add(lane);
+    } else if (overflowing) {
       lane.markPartial();
     }
     made++;
@@ -140,21 +150,56 @@ final class Lanes {
   /** For a resident job that no dispatcher has. */
   void add(JobRef job) {
     if (job.isInLane()) {
-      lane(job.name()).add(job);
+      enter(job, tenants.nameOf(job)).add(job);
     }
   }
 
   /** For a cold job that no dispatcher has. */
   void addCold(JobRef job) {
     if (job.isInLane()) {
-      lane(job.name()).addCold(job);
+      // One alarm of the common lane serves all tenants' jobs that are not due yet.
+      enter(job, job.isDue(clock.wallMillis()) ? tenants.nameOf(job) : job.name()).addCold(job);
     }
+  }
+
+  /** A resident job is listed in one lane only, though its tenant's limit may have come or gone. */
+  private Lane enter(JobRef job, TypeName name) {
+    Lane other = name.tenant() == null ? tenants.existingLaneOf(job) : existingLane(job.name());
+    if (other != null) {
+      other.remove(job);
+    }
+    return lane(name);
+  }
+
+  /**
+   * Returns whether the job, which a read of this lane has come to, is a limited tenant's. It has
+   * then gone to that tenant's lane.
+   */
+  boolean handsOver(Lane from, JobRef job) {
+    TypeName name = from.isOfTenant() ? from.name() : tenants.nameOf(job);
+    if (from.isOfTenant() || name.tenant() == null) {
+      return false;
+    }
+    if (store.resident(job.sequence()) != null) {
+      lane(name).add(job);
+    } else {
+      lane(name).addCold(job);
+    }
+    return true;
+  }
+
+  TenantLanes tenants() {
+    return tenants;
   }
 
   void remove(@Nullable JobRef resident) {
     Lane lane = resident == null ? null : existingLane(resident.name());
     if (resident != null && lane != null) {
       lane.remove(resident);
+    }
+    Lane ofTenant = resident == null ? null : tenants.existingLaneOf(resident);
+    if (resident != null && ofTenant != null) {
+      ofTenant.remove(resident);
     }
   }
 
@@ -223,6 +268,9 @@ final class Lanes {
   }
 
   void topologyChanged() {
+    if (tenants.followMap()) {
+      rescanCold();
+    }
     queues.values().forEach(QueueLanes::topologyChanged);
   }
 
@@ -250,6 +298,9 @@ final class Lanes {
   }
 
   private void tidy() {
+    if (tenants.hasRoomAgain()) {
+      rescanCold();
+    }
     queues.values().removeIf(QueueLanes::isUnused);
     tidyAtQueues = Math.max(QUEUES_KEPT_MIN, queues.size() * 5 / 4);
     tidyAtMillis = clock.monotonicMillis() + TIDY_MILLIS;
@@ -310,9 +361,9 @@ final class Lanes {
     }
     peeks.review(lane, due);
     setForgettable(lane, false);
-    if (lane.isIdle()) {
+    if (lane.isIdle() || (lane.isOfTenant() && lane.isForgettable() && tenants.givesUp(lane))) {
       forget(lane);
-    } else {
+    } else if (!lane.isOfTenant()) {
       setForgettable(lane, lane.isForgettable());
     }
   }
@@ -381,5 +432,8 @@ final class Lanes {
     unannounced.remove(lane);
     byHotName.remove(lane.swapHotName(null));
     lane.queue().forget(lane);
+    if (lane.isOfTenant()) {
+      tenants.remove(lane);
+    }
   }
 }

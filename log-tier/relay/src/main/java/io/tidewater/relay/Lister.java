@@ -48,6 +48,9 @@ final class Lister {
         request.types().stream()
             .flatMap(type -> new TypeName(request.queue(), type).lanes())
             .toList()) {
+      lanes.tenants().beside(name).stream()
+          .filter(Lane::isDue)
+          .forEach(ofTenant -> waiting.add(ofTenant.tell(clock.wallMillis())));
       Lane lane = lanes.existingLane(name);
       if (lane != null && lane.isDue()) {
         waiting.add(lane.tell(clock.wallMillis()));

@@ -23,7 +23,8 @@ final class Picks {
 
   private final ShardLeader leader;
   private final InFlight inFlight;
-  private final QueueLanes queue;
+  private final Lanes lanes;
+  private final Lane lane;
   private final @Nullable Session session;
   private final List<JobRef> jobs = new ArrayList<>();
   private final Map<Long, Job> edits = new HashMap<>();
@@ -31,9 +32,11 @@ final class Picks {
   private long bytesLeft;
   private int nextBytes;
   private boolean outOfRoom;
+  private int handedOver;
 
-  Picks(Relay relay, QueueLanes queue, @Nullable Session session, long bytesMax) {
-    this.queue = queue;
+  Picks(Relay relay, Lane lane, @Nullable Session session, long bytesMax) {
+    this.lane = lane;
+    lanes = relay.lanes();
     this.session = session;
     leader = relay.leader();
     inFlight = relay.inFlight();
@@ -48,6 +51,11 @@ final class Picks {
   /** The weight of a job that was left because it alone is too much; else 0. */
   int nextBytes() {
     return nextBytes;
+  }
+
+  /** How many jobs it has left to limited tenants' lanes. */
+  int handedOver() {
+    return handedOver;
   }
 
   boolean isOutOfRoom() {
@@ -87,13 +95,18 @@ final class Picks {
     }
     bytesLeft -= bytes;
     jobs.add(job);
-    inFlight.add(Objects.requireNonNull(session), queue, job).loadFor(this);
+    inFlight.add(Objects.requireNonNull(session), lane.queue(), job).loadFor(this);
     return Result.CHOSEN;
   }
 
   /** Ends a lease or a job whose time is up. Null if the job may be chosen. */
   @Nullable Result dismiss(JobRef job) {
-    return dismiss(job, leader, inFlight);
+    Result result = dismiss(job, leader, inFlight);
+    if (result != Result.PASSED_OVER && lanes.handsOver(lane, job)) {
+      handedOver++;
+      return Result.PASSED_OVER;
+    }
+    return result;
   }
 
   static @Nullable Result dismiss(JobRef job, ShardLeader leader, InFlight inFlight) {

@@ -9,6 +9,7 @@ import io.tidewater.log.store.entry.Position;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage.Pull;
 import io.tidewater.protocol.message.RelayMessage.Pulled;
 import io.tidewater.protocol.message.RelayMessage.Relayed;
@@ -41,6 +42,12 @@ final class Puller {
 
   /** Beside turns, cold jobs with a status get one place in so many. */
   private static final int TIMED_PARTS = 4;
+
+  /**
+   * A pull that has handed so many jobs over to limited tenants' lanes reads no further in order.
+   * The next gives the other tenants their turns before it passes more.
+   */
+  private static final int HANDED_OVER_MAX = 64;
 
   /**
    * One of a lane's five ordered lists of jobs. {@code cutShort}: more follow that were not read.
@@ -99,7 +106,7 @@ final class Puller {
     this.done = done;
     clock = relay.platform().clock();
     inFlight = relay.inFlight();
-    picks = new Picks(relay, lane.queue(), session, pull.bytesMax());
+    picks = new Picks(relay, lane, session, pull.bytesMax());
     chosen = picks.jobs();
     round = session == null ? 0 : session.round();
     long now = clock.wallMillis();
@@ -162,6 +169,7 @@ final class Puller {
       finish();
     } else if (isWanted()
         && !pull.retriesOnly()
+        && !lane.isOfTenant()
         && (lane.hasTenants() || relay.tenantReads().mayFindAny(lane.name()))) {
       readBeforeTurns();
     } else {
@@ -244,11 +252,15 @@ final class Puller {
     if (!hasColdTimed()) {
       turns.forgetTimed();
     }
+    Position from = lane.coldPlainFrom();
     relay
         .tenantReads()
         .walk(
             lane.name(),
-            turns.beginWalk(lane.coldPlainFrom(), relay.leader().store().durable().coldBelow()),
+            turns.beginWalk(
+                from,
+                relay.leader().store().durable().coldBelow(),
+                relay.lanes().tenants().areLimitedIn(lane.name().queue())),
             hasColdTimed() ? turns.lendTimed(lane.coldTimedFrom()) : null,
             jobsMax(),
             pull.bytesMax(),
@@ -257,8 +269,10 @@ final class Puller {
                 return;
               }
               loadedByWalk = walked.loaded();
+              handOver(walked.lap().apart(), from);
               if (new Turns(relay, lane, picks)
-                  .choose(walked.lap(), walked.timed(), isWanted() ? jobsMax() : 0)) {
+                      .choose(walked.lap(), walked.timed(), isWanted() ? jobsMax() : 0)
+                  || !walked.lap().apart().isEmpty()) {
                 finish();
               } else {
                 fillUp();
@@ -266,9 +280,22 @@ final class Puller {
             });
   }
 
+  /** Has these tenants' lanes start on their cold jobs, long before the cursors come to those. */
+  private void handOver(List<Long> tenants, Position from) {
+    for (long tenant : tenants) {
+      TypeName name = relay.lanes().tenants().nameOf(lane.name(), tenant);
+      if (name.tenant() != null) {
+        relay.lanes().lane(name).rewindPlain(from);
+      }
+      lane.turns().setTakenCold(JOBS_PER_READ_MAX);
+    }
+  }
+
   /** A job that was left for its size keeps its turn for the next pull. */
   private void fillUp() {
-    if (chosen.size() >= jobsMax() || picks.isOutOfRoom()) {
+    if (chosen.size() >= jobsMax()
+        || picks.isOutOfRoom()
+        || picks.handedOver() >= HANDED_OVER_MAX) {
       finish();
     } else {
       readInOrder();
@@ -372,7 +399,7 @@ final class Puller {
       lane.fetch(jobs.subList(ready, jobs.size()), areLast, announcing(relay, lane));
       return false;
     }
-    return chosen.isEmpty() && unread;
+    return chosen.isEmpty() && unread && picks.handedOver() < HANDED_OVER_MAX;
   }
 
   /** A dispatcher that was told to wait for a fetch pulls again only when it hears this. */
@@ -421,6 +448,9 @@ final class Puller {
 
   private void finish() {
     nextBytes = picks.nextBytes();
+    if (picks.handedOver() > 0 && lane.hasTenants()) {
+      lane.turns().setTakenCold(Math.max(lane.turns().takenCold(), picks.handedOver()));
+    }
     if (metered) {
       relay.drainMeter().took(chosen.size(), jobsMax());
     }

@@ -62,7 +62,14 @@ final class Relay implements ShardLeader.Listener {
             (holder, inherited) -> new Session(this, context.detector(), holder, inherited));
     peeks = new Peeks(platform.clock(), (lane, done) -> Puller.peek(this, lane, done));
     tenantReads = new TenantReads(leader.store());
-    lanes = new Lanes(leader.store(), platform.clock(), sessions, peeks, context.laneBytes());
+    lanes =
+        new Lanes(
+            leader.store(),
+            platform.clock(),
+            sessions,
+            peeks,
+            new TenantLanes(context.topology()),
+            context.laneBytes());
     leftLeases =
         new LeftLeases(
             platform.clock(),
@@ -99,14 +106,15 @@ final class Relay implements ShardLeader.Listener {
     Job fresh =
         job.status() == null && leader.mayRelay(job) ? leader.applying(job.sequence()) : null;
     Session target = fresh == null ? null : queue.target();
-    Lane lane = lanes.existingLaneOfHot(job.name());
+    TypeName name = lanes.tenants().nameOf(job);
+    Lane lane = name.tenant() == null ? lanes.existingLaneOfHot(name) : lanes.existingLane(name);
     boolean flows =
         fresh != null
             && target != null
             && (lane == null || !(lane.isHeld() || target.stream().has(lane)))
             && target.tryPush(queue, job, fresh);
     if (!flows) {
-      (lane != null ? lane : queue.lane(job.name())).add(job);
+      (lane != null ? lane : queue.lane(name)).add(job);
     }
   }
 
@@ -159,7 +167,7 @@ final class Relay implements ShardLeader.Listener {
 
   @Override
   public boolean willComeTo(JobRef job) {
-    Lane lane = lanes.existingLane(job.name());
+    Lane lane = lanes.existingLane(lanes.tenants().nameOf(job));
     return lane != null && lane.coldPlainFrom().compareTo(Position.of(null, job.sequence())) <= 0;
   }
 
@@ -177,6 +185,7 @@ final class Relay implements ShardLeader.Listener {
     if (lane != null) {
       lane.turnColdThrough(lastSequence);
     }
+    lanes.tenants().beside(name).forEach(ofTenant -> ofTenant.turnColdThrough(lastSequence));
   }
 
   @Override

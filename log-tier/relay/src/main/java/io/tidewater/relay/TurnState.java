@@ -7,6 +7,7 @@ import io.tidewater.log.store.index.TenantWalk;
 import io.tidewater.log.store.index.TimedLines;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a lane with tenants keeps from one pull's {@link Turns} to the next. */
@@ -62,9 +63,9 @@ final class TurnState {
   }
 
   /** Its callback must call {@link #endWalk}. */
-  TenantWalk.Start beginWalk(Position plainFrom, long coldBelow) {
+  TenantWalk.Start beginWalk(Position plainFrom, long coldBelow, LongPredicate isApart) {
     return new TenantWalk.Start(
-        lastTenant, plainFrom.sequence(), untenanted.beginRead().sequence(), coldBelow);
+        lastTenant, plainFrom.sequence(), untenanted.beginRead().sequence(), coldBelow, isApart);
   }
 
   TenantReads.Timed lendTimed(Position from) {

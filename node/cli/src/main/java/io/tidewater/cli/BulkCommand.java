@@ -2,7 +2,9 @@ package io.tidewater.cli;
 
 import io.tidewater.client.BulkOperation;
 import io.tidewater.client.Tidewater;
+import io.tidewater.gateway.cluster.UnknownQueues;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Text;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,10 +48,21 @@ abstract class BulkCommand extends ClientCommand {
     if (rate != null) {
       bulk = bulk.rate(rate);
     }
-    return carryOut(bulk);
+    carryOut(bulk);
+    String queue = selection.toSelection().queue();
+    boolean removes = operation == Operation.PURGE || operation == Operation.DELETE_DEAD;
+    if (removes
+        && bulk.count() == 0
+        && UnknownQueues.includes(client.admin().async(), queue).join()) {
+      throw new UserError(
+          "the queue "
+              + Text.printable(queue)
+              + " has never had a job or a policy; check its name");
+    }
+    return true;
   }
 
-  private boolean carryOut(BulkOperation bulk) {
+  private void carryOut(BulkOperation bulk) {
     AtomicBoolean stopped = new AtomicBoolean();
     CompletableFuture<Void> reported = new CompletableFuture<>();
     Runtime.getRuntime()
@@ -91,7 +104,6 @@ abstract class BulkCommand extends ClientCommand {
                       bulk.skipped())));
       reported.complete(null);
     }
-    return true;
   }
 
   @Command(name = "purge", header = "Remove unfinished jobs for good.")

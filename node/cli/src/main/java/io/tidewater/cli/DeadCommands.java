@@ -18,7 +18,12 @@ final class DeadCommands {
       description = "With --json each is a line, payload included.")
   static final class ListDead extends ListCommand {
     ListDead() {
-      super(Operation.LIST_DEAD, "DIED");
+      super("DIED");
+    }
+
+    @Override
+    Operation operation() {
+      return Operation.LIST_DEAD;
     }
   }
 

@@ -210,8 +210,18 @@ final class JobCommands {
       header = "List the jobs that wait to run, delayed ones included.",
       description = "With --json each is a line, payload included.")
   static final class ListWaiting extends ListCommand {
+    @Option(
+        names = "--failed",
+        description = "Only those that have failed, and wait for another attempt.")
+    private boolean failed;
+
     ListWaiting() {
-      super(Operation.LIST_WAITING, "DUE");
+      super("DUE");
+    }
+
+    @Override
+    Operation operation() {
+      return failed ? Operation.LIST_FAILING : Operation.LIST_WAITING;
     }
   }
 }

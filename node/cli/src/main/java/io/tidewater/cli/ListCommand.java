@@ -21,13 +21,13 @@ abstract class ListCommand extends ClientCommand {
   @Option(names = "--limit", paramLabel = "N", description = "Default: 100, or all with --json.")
   private @Nullable Integer limit;
 
-  private final Operation operation;
   private final String timeHeading;
 
-  ListCommand(Operation operation, String timeHeading) {
-    this.operation = operation;
+  ListCommand(String timeHeading) {
     this.timeHeading = timeHeading;
   }
+
+  abstract Operation operation();
 
   @Override
   boolean run(Tidewater client) {
@@ -43,7 +43,7 @@ abstract class ListCommand extends ClientCommand {
               .admin()
               .async()
               .step(
-                  operation,
+                  operation(),
                   selection.toSelection(),
                   false,
                   (int) Math.min(left, PAGE_JOBS),

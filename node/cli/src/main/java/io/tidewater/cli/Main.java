@@ -90,6 +90,7 @@ public final class Main {
         PolicyCommands.Pause.class,
         PolicyCommands.Resume.class,
         LimitCommands.class,
+        TenantCommands.class,
         ScheduleCommands.class,
         BulkCommand.Purge.class,
         BulkCommand.RetryNow.class,

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -117,7 +116,9 @@ final class PolicyCommands {
     boolean run(Tidewater client) {
       Topology topology = client.admin().presentTopology();
       Table table = new Table("QUEUE", "TYPE", "SET");
-      new TreeMap<>(topology.map().policies())
+      topology
+          .map()
+          .typePolicies()
           .forEach((name, policy) ->
               table.add(name.queue(), name.type(), PolicyForms.of(policy).toText()));
       output.print(PolicyForms.allOf(topology), table.toString());

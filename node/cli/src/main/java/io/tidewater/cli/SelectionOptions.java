@@ -80,7 +80,7 @@ final class SelectionOptions {
   }
 
   /** An empty name, as from an unset shell variable, must not select everything. */
-  private static String nameOrAll(String flag, @Nullable String name) {
+  static String nameOrAll(String flag, @Nullable String name) {
     String problem = name == null ? null : Limits.checkName(flag, name);
     if (problem != null) {
       throw UserError.misuse(problem);

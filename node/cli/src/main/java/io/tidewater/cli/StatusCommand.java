@@ -1,14 +1,18 @@
 package io.tidewater.cli;
 
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.TidewaterException;
 import io.tidewater.gateway.json.Refusals;
 import io.tidewater.gateway.json.StatsForms;
+import io.tidewater.gateway.json.TenantForms;
 import io.tidewater.gateway.json.TypeSummary;
 import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.TenantCount;
+import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
@@ -17,10 +21,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,9 +35,14 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    header = "Show the cluster's nodes, and the types that are furthest behind.",
+    header = "Show the cluster's nodes, and the types and tenants that are furthest behind.",
     description = "The exit code is 1 if a shard has no leader, or enqueues are refused.")
 final class StatusCommand extends ClientCommand {
+  private static final int TENANTS_SHOWN = 5;
+
+  /** A shard that has just fallen silent must not hold up the rest of the report. */
+  private static final long TENANTS_WAIT_MILLIS = 2_000;
+
   @Option(
       names = {"-q", "--queue"},
       paramLabel = "NAME",
@@ -81,15 +93,42 @@ final class StatusCommand extends ClientCommand {
                 .filter(type -> type.paused() || type.log().unfinished() + type.log().dead() > 0)
                 .toList(),
             now));
+    List<TenantCount> tenants =
+        stats.shardsMissing().isEmpty() && types.stream().anyMatch(type -> type.waiting() > 0)
+            ? topTenants(client)
+            : List.of();
+    sections.add(tenants.isEmpty() ? "" : TenantCommands.tableOf(tenants, topology.map()));
     sections.removeIf(String::isEmpty);
     output.print(
-        StatsForms.of(stats, topology).and(StatsForms.typesOf(types, now)),
+        StatsForms.of(stats, topology)
+            .and(StatsForms.typesOf(types, now))
+            .and(TenantForms.ofTop(tenants, topology.map())),
         String.join("\n\n", sections));
     return unowned.isEmpty()
         && !isClosed
         && stats.shardsMissing().isEmpty()
         && leadersCommit(stats)
         && Refusals.describe(stats) == null;
+  }
+
+  private List<TenantCount> topTenants(Tidewater client) {
+    var query = new TenantQuery(Objects.requireNonNullElse(queue, ""), "", TENANTS_SHOWN, false);
+    return client
+        .admin()
+        .async()
+        .topTenants(query)
+        .orTimeout(TENANTS_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(failure -> {
+          Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+          output.note(
+              "The tenants are left out: "
+                  + (cause instanceof TidewaterException
+                      ? cause.getMessage()
+                      : "a shard was slow to count them")
+                  + ".");
+          return List.of();
+        })
+        .join();
   }
 
   /** The figures cover only the shards that the map lists as owners. */

@@ -204,6 +204,26 @@ class EverydayUseTest {
   }
 
   @Test
+  void aTenantIsFoundPausedAndResumed() throws Exception {
+    run("enqueue", "-q", "shared", "-t", "t", "--tenant", "acme", "-p", "held").ok();
+    run("tenant", "set", "shared", "acme", "--rate", "5").ok();
+    assertThat(run("tenant", "pause", "shared", "acme").ok()).contains("paused, 5.0 a second");
+    assertThat(run("tenant", "top", "-q", "shared").ok()).containsPattern("acme +1 +0 +paused");
+    assertThat(run("status", "-q", "shared").ok()).containsPattern("acme +1 +0 +paused");
+    assertThat(run("job", "list", "--failed", "-q", "shared", "--json").ok()).isEmpty();
+
+    run("tenant", "resume", "shared", "acme").ok();
+    assertThat(run("work", "-q", "shared", "--count", "1", "--", "cat").ok()).isEqualTo("held");
+    run("tenant", "set", "shared", "acme", "--clear", "rate").ok();
+    assertThat(run("tenant", "list").ok()).doesNotContain("acme");
+  }
+
+  @Test
+  void aPurgeOfAMisspeltQueueFails() throws Exception {
+    run("purge", "-q", "never-used").failedWith("check its name");
+  }
+
+  @Test
   void aPolicyShowsItsTimesExactly() throws Exception {
     assertThat(run("policy", "set", "exact", "--retry", "1h30m20s", "--lease", "90500ms").ok())
         .contains("1h30m20s", "1m30s500ms");

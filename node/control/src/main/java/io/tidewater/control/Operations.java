@@ -8,6 +8,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Duty;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.FormatWait;
+import io.tidewater.protocol.LimitedTenants;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NodeList;
 import io.tidewater.protocol.NodeView;
@@ -54,6 +55,7 @@ final class Operations {
   private long policyBytes;
   private long restoreBytes;
   private long policyHeapBytes;
+  private int tenants;
 
   Operations(int self, Clock clock, Roster roster, ClusterMap map) {
     this.self = self;
@@ -63,6 +65,7 @@ final class Operations {
       long bytes = bytesOf(entry.getKey(), entry.getValue());
       count(entry.getKey(), bytes);
       policyHeapBytes += heapBytesOf(entry.getValue(), bytes);
+      tenants += entry.getKey().tenant() == null ? 0 : 1;
     }
   }
 
@@ -187,6 +190,10 @@ final class Operations {
     Cost cost = Cost.of(name, draft.policy(name), policy);
     count(name, cost.growth());
     policyHeapBytes += cost.heapGrowth();
+    if (name.tenant() != null) {
+      tenants +=
+          (policy.equals(Policy.EMPTY) ? 0 : 1) - (draft.policy(name).equals(Policy.EMPTY) ? 0 : 1);
+    }
     draft.putPolicy(name, policy, cost.bytes());
   }
 
@@ -215,8 +222,21 @@ final class Operations {
     long heapGrowth = cost.heapGrowth();
     // Whatever a backup holds must come back, and earlier versions had no limit on the heap.
     boolean restored = Boolean.TRUE.equals(request.change().restored());
-    if ((growth > 0 && growth > roomFor(request.name()))
-        || (heapGrowth > 0 && !restored && policyHeapBytes + heapGrowth > POLICY_HEAP_BYTES_MAX)) {
+    boolean addsTenant =
+        request.name().tenant() != null && before.equals(Policy.EMPTY) && growth > 0;
+    if (addsTenant && !restored && tenants >= LimitedTenants.COUNT_MAX) {
+      return new Refusal.Rejected(
+          request.requestId(),
+          "too_many_policies",
+          "at most "
+              + LimitedTenants.COUNT_MAX
+              + " tenants may have a limit or a pause; delete some");
+    }
+    long reserve = request.change().reserveBytes();
+    if ((growth > 0 && growth > roomFor(request.name(), reserve))
+        || (heapGrowth > 0
+            && reserve == 0
+            && policyHeapBytes + heapGrowth > POLICY_HEAP_BYTES_MAX)) {
       return new Refusal.Rejected(
           request.requestId(),
           "too_many_policies",
@@ -242,10 +262,10 @@ final class Operations {
     return null;
   }
 
-  private long roomFor(TypeName name) {
+  private long roomFor(TypeName name, long reserveBytes) {
     return name.queue().equals(PolicyChange.RESTORE_QUEUE)
         ? RESTORE_BYTES_MAX - restoreBytes
-        : POLICY_BYTES_MAX - policyBytes;
+        : POLICY_BYTES_MAX + reserveBytes - policyBytes;
   }
 
   private void count(TypeName name, long bytes) {

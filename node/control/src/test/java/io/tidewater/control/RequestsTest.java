@@ -91,9 +91,7 @@ class RequestsTest {
         .isInstanceOf(ControlReply.PolicyFound.class);
   }
 
-  @Test
-  void aRestoreKeepsItsPlaceWhenThePoliciesAreFull() {
-    TestCluster cluster = TestCluster.founded(1, 3);
+  private static void fillPolicies(TestCluster cluster) {
     int names = 0;
     for (int chars : new int[] {30_000, 1_000, 30, 0}) {
       PolicyChange change = set(Policy.EMPTY.withLabels(Map.of("k", "v".repeat(chars))));
@@ -103,6 +101,31 @@ class RequestsTest {
         reply = cluster.ask(1, id -> new ChangePolicy(id, name, change));
       } while (reply instanceof ControlReply.PolicyFound);
     }
+  }
+
+  @Test
+  void aLimitHasRoomWhenThePoliciesAreFullAndAPauseWhenTheLimitsAre() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    fillPolicies(cluster);
+    PolicyChange rate = set(Policy.EMPTY.withRate(1.0));
+    int limits = 0;
+    Reply reply;
+    do {
+      TypeName name = TypeName.ofTenant("q".repeat(128), "t".repeat(120) + limits++);
+      reply = cluster.ask(1, id -> new ChangePolicy(id, name, rate));
+    } while (reply instanceof ControlReply.PolicyFound);
+
+    assertThat(limits).isGreaterThan(500);
+    TypeName longest = new TypeName("q".repeat(128), "t".repeat(128));
+    assertThat(
+            cluster.ask(1, id -> new ChangePolicy(id, longest, set(Policy.EMPTY.withPaused(true)))))
+        .isInstanceOf(ControlReply.PolicyFound.class);
+  }
+
+  @Test
+  void aRestoreKeepsItsPlaceWhenThePoliciesAreFull() {
+    TestCluster cluster = TestCluster.founded(1, 3);
+    fillPolicies(cluster);
     int full = cluster.map().policies().size();
 
     var place = PolicyChange.restoring(Policy.EMPTY.withLabels(Map.of("k", "v".repeat(1_000))));

@@ -32,6 +32,7 @@ final class Pages {
           "main",
           "past",
           "summary",
+          "tenants",
           "timeline",
           "trends",
           "types");

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.tidewater.client.Admin;
 import io.tidewater.client.Backups;
 import io.tidewater.client.JobRequest;
+import io.tidewater.client.PolicyEdit;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
@@ -87,6 +88,7 @@ class BackupTest {
       Admin after = fresh.client().admin();
 
       before.putLimit("db", new Limit(5, 2));
+      before.changeTenant("mail", "acme", new PolicyEdit().paused(true).rate(3));
       NewJob tick = new NewJob("", "cron", "t", 0, 0, Map.of(), new byte[0]);
       before.putSchedule("yearly", new Schedule("0 0 1 7 *", "UTC", 0, tick));
 
@@ -98,6 +100,7 @@ class BackupTest {
           .isEqualTo("rw-------");
       assertThat(after.policies()).isEqualTo(Sample.POLICIES);
       assertThat(after.limits()).isEqualTo(before.limits());
+      assertThat(after.limitedTenants("")).hasSize(1).isEqualTo(before.limitedTenants(""));
       assertThat(after.schedules()).containsOnlyKeys("yearly");
       assertThat(after.stats(false).unfinished()).isEqualTo(before.stats(false).unfinished());
       assertThat(after.stats(false).dead()).isEqualTo(before.stats(false).dead());

@@ -28,6 +28,7 @@ class JavaScriptTest {
         "dashboard.test.js",
         "dashboard-faults.test.js",
         "dashboard-history.test.js",
+        "dashboard-tenants.test.js",
         "dashboard-truth.test.js",
         "dashboard-verdicts.test.js"
       })

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -253,6 +255,40 @@ class SqsLivesTest {
     sqs("SetQueueAttributes")
         .post("/", "{'QueueUrl':%s,'Attributes':{'DelaySeconds':%s}}", queue, seconds)
         .ok();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PurgeQueue", "DeleteQueue"})
+  void aMisspeltQueueIsNotRemoved(String action) {
+    assertThat(sqs(action).post("/", "{'QueueUrl':%s}", queue).json().path("__type").asString())
+        .endsWith("QueueDoesNotExist");
+
+    api().post("/v1/jobs", "{'jobs':[{'queue':%s,'type':'t'}]}", queue).ok();
+    sqs(action).post("/", "{'QueueUrl':%s}", queue).ok();
+    sqs(action).post("/", "{'QueueUrl':%s}", queue).ok();
+  }
+
+  @Test
+  void aLongAccessPolicyIsReadBackWholeAndTakesLittleRoom() {
+    String policy =
+        IntStream.range(0, 200)
+            .mapToObj(n -> "Allow topic-é-" + n + " to send;")
+            .collect(Collectors.joining());
+    for (int creations = 0; creations < 2; creations++) {
+      sqs("CreateQueue")
+          .post("/", "{'QueueName':%s,'Attributes':{'Policy':%s}}", queue, policy)
+          .ok();
+    }
+
+    assertThat(
+            sqs("GetQueueAttributes")
+                .post("/", "{'QueueUrl':%s,'AttributeNames':['Policy']}", queue)
+                .ok()
+                .at("/Attributes/Policy")
+                .asString())
+        .isEqualTo(policy);
+    assertThat(api().get("/v1/policies/" + queue + "/*").ok().at("/own/labels").toString())
+        .hasSizeLessThan(policy.length() / 5);
   }
 
   private void create(String suffix) {

@@ -188,12 +188,19 @@ public sealed interface LimitMessage extends Message {
 
   /**
    * The leases, by type, that were open in a range of hashes when the epoch began and still are.
+   * Those of tenants with a concurrency are counted by tenant too.
    */
   record Count(
       Hashes hashes,
       Map<String, Integer> open,
       Horizon horizon,
-      @Extension(272) @Nullable Reviewed reviewed) {}
+      @Extension(272) @Nullable Reviewed reviewed,
+      @Extension(6102) @Nullable Map<String, Integer> openByTenant) {
+    public Count(
+        Hashes hashes, Map<String, Integer> open, Horizon horizon, @Nullable Reviewed reviewed) {
+      this(hashes, open, horizon, reviewed, null);
+    }
+  }
 
   /** A shard's own horizon, some time after its last review. */
   record Reviewed(Epoch review, long allowedUntilMillis) {}

@@ -316,15 +316,18 @@ public sealed interface RelayMessage extends Message {
 
   /** A relay lists the types that it has in memory, and then those that are only on disk. */
   record ListCursor(
-      boolean onDisk, String afterType, @Extension(746) @Nullable Priority afterLevel) {
-    public static final ListCursor START = new ListCursor(false, "", null);
+      boolean onDisk,
+      String afterType,
+      @Extension(746) @Nullable Priority afterLevel,
+      @Extension(6103) @Nullable String afterTenant) {
+    public static final ListCursor START = new ListCursor(false, "", null, null);
 
     public static ListCursor after(TypeName lane, boolean onDisk) {
-      return new ListCursor(onDisk, lane.type(), lane.level());
+      return new ListCursor(onDisk, lane.type(), lane.level(), lane.tenant());
     }
 
     public TypeName lastIn(String queue) {
-      return new TypeName(queue, afterType, afterLevel);
+      return new TypeName(queue, afterType, afterLevel, afterTenant);
     }
   }
 

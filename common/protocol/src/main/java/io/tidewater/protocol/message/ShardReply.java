@@ -3,6 +3,7 @@ package io.tidewater.protocol.message;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.TenantCount;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
@@ -38,6 +39,17 @@ public sealed interface ShardReply extends Reply {
   /** Every job that was enqueued or died before the request has an earlier time. */
   @Tag(471)
   record Bound(long requestId, long millis) implements ShardReply {}
+
+  /**
+   * One shard's largest tenants.
+   *
+   * @param lastHash any higher ones that were asked for are another shard's
+   * @param unlisted no tenant that is left out has more jobs than this
+   */
+  @Tag(6101)
+  record TenantsRanked(
+      long requestId, long lastHash, List<TenantCount> tenants, long unlisted, boolean isSampled)
+      implements ShardReply {}
 
   /**
    * Some ticks that have yet to make their jobs, each as that job.

@@ -8,6 +8,7 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
@@ -306,6 +307,14 @@ public sealed interface ShardRequest extends Request {
    */
   @Tag(5611)
   record FindBatch(long requestId, int shard, BatchHandle batch) implements ShardRequest {}
+
+  /**
+   * Asks for the largest tenants among the jobs with these hashes, as far as they are this shard's.
+   * Answered by {@link ShardReply.TenantsRanked}.
+   */
+  @Tag(6100)
+  record RankTenants(long requestId, int shard, TenantQuery query, long firstHash, long lastHash)
+      implements ShardRequest {}
 
   /**
    * Gives an open batch its count. Answered by {@link ShardReply.Page}, whose count is 0 if the

@@ -115,6 +115,11 @@ public final class Prefetcher {
   /** Follows a change in the type's policy or pools. */
   public void reconsider(JobType type, long now) {
     if (type.isServed()) {
+      if (type.tenant() == null && catalog.hasLimitedTenants(type.queue())) {
+        type.allJobs().stream()
+            .filter(job -> catalog.isMisplaced(job.relayed().job(), type))
+            .forEach(this::giveBack);
+      }
       consider(type, now);
     } else {
       evictDownTo(type, 0);

@@ -17,8 +17,10 @@ import io.tidewater.dispatch.state.Recount;
 import io.tidewater.dispatch.state.Session;
 import io.tidewater.dispatch.state.SessionTable;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.Records;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import java.util.ArrayDeque;
@@ -58,6 +60,9 @@ public final class Catalog {
 
   static final int TYPE_BYTES = 416 + Claim.BYTES;
 
+  /** What a limited tenant's record takes beyond that, mostly for its part of the limit. */
+  private static final int TENANT_BYTES = 640;
+
   /** Nothing runs until the policies are known. */
   private static final PolicyInForce UNKNOWN_POLICY =
       PolicyInForce.of(Policy.EMPTY.withPaused(true));
@@ -67,6 +72,7 @@ public final class Catalog {
   private final Agenda agenda;
   private final SessionTable sessions;
   private final TypeEviction eviction;
+  private final TypeEviction tenantEviction;
   private final Listings listings;
   private final PoolLists lists;
   private final ObjLongConsumer<JobType> changed;
@@ -93,7 +99,8 @@ public final class Catalog {
     this.limiter = limiter;
     this.agenda = agenda;
     this.changed = changed;
-    eviction = new TypeEviction(memory, changed, this::evict);
+    eviction = new TypeEviction(memory, Use.TYPES, changed, this::evict);
+    tenantEviction = new TypeEviction(memory, Use.TENANTS, changed, this::evict);
     lists = new PoolLists(memory);
     listings = new Listings(memory, sessions, eviction);
   }
@@ -108,14 +115,30 @@ public final class Catalog {
 
   public @Nullable JobType find(TypeName name) {
     JobQueue queue = queues.get(name.queue());
-    return queue == null ? null : queue.types().get(name.type());
+    return queue == null ? null : queue.find(name);
+  }
+
+  /** The lane in which the job is to wait, by this dispatcher's map. */
+  public TypeName laneOf(Job job) {
+    return isOfLimitedTenant(job) ? job.lane().forTenant(job.tenant()) : job.lane();
+  }
+
+  /** Whether a job may not wait in this record, as it would pass its tenant's limit there. */
+  public boolean isMisplaced(Job job, JobType type) {
+    return type.tenant() == null && isOfLimitedTenant(job);
+  }
+
+  public boolean hasLimitedTenants(JobQueue queue) {
+    return topology != null && !topology.limitedTenants().of(queue.name()).isEmpty();
+  }
+
+  private boolean isOfLimitedTenant(Job job) {
+    return topology != null && topology.limitedTenants().contains(job.queue(), job.tenant());
   }
 
   public boolean isServed(TypeName name) {
     JobQueue queue = queues.get(name.queue());
-    return queue != null
-        && queue.isHandled(name.type())
-        && !policyOf(name.queue(), name.type()).paused();
+    return queue != null && queue.isHandled(name.type()) && !policyOf(name).paused();
   }
 
   public boolean hasIdleWorkerFor(TypeName name) {
@@ -129,11 +152,7 @@ public final class Catalog {
   public static List<JobType> typesOf(Pool pool) {
     return pool.key().types().isEmpty()
         ? List.copyOf(pool.queue().types().values())
-        : pool.key().types().stream()
-            .distinct()
-            .map(pool.queue().types()::get)
-            .filter(Objects::nonNull)
-            .toList();
+        : pool.key().types().stream().distinct().flatMap(pool.queue()::recordsOf).toList();
   }
 
   public Collection<JobQueue> queues() {
@@ -172,25 +191,26 @@ public final class Catalog {
       return null;
     }
     queue.fedBy().set(session.index());
-    JobType type = queue.types().get(name.type());
+    JobType type = queue.find(name);
     int bytes = TYPE_BYTES + 2 * name.type().length() + session.index() / 8 * 10;
     bytes += name.level() == null ? 0 : 2 * Lane.BYTES;
+    bytes += name.tenant() == null ? 0 : TENANT_BYTES + 2 * name.sizeBytes();
     if (type != null && bytes <= type.recordBytes()) {
       type.markNamedAgain();
       return type;
     }
-    boolean fits = makeRoom(queue, name.type(), bytes, victims, now);
-    type = queue.types().get(name.type());
+    boolean fits = makeRoom(queue, name, bytes, victims, now);
+    type = queue.find(name);
     int moreBytes = bytes - (type == null ? 0 : type.recordBytes());
     boolean paid =
         fits
-            ? memory.tryRecord(Use.TYPES, moreBytes)
-            : victims == Victims.ANY && tryBorrow(queue, name, moreBytes);
+            ? memory.tryRecord(useOf(name), moreBytes)
+            : victims == Victims.ANY && name.tenant() == null && tryBorrow(queue, name, moreBytes);
     if (!paid) {
-      missed(queue, name.type(), session);
+      missed(queue, name, session);
       return null;
     }
-    type = type == null ? add(queue, name.type()) : type;
+    type = type == null ? add(queue, name) : type;
     type.paidFor(bytes);
     return type;
   }
@@ -219,9 +239,14 @@ public final class Catalog {
     return queue(name);
   }
 
-  private boolean makeRoom(JobQueue queue, String type, int bytes, Victims victims, long now) {
-    boolean paused = policyOf(queue.name(), type).paused();
-    if (paused || !queue.isHandled(type)) {
+  private boolean makeRoom(JobQueue queue, TypeName lane, int bytes, Victims victims, long now) {
+    boolean paused = policyOf(lane).paused();
+    if (lane.tenant() != null) {
+      // Tenants that could run take turns in their own room, and push out the rest.
+      boolean couldRun = !paused && (queue.isHandled(lane.type()) || queue.peers().wide());
+      return tenantEviction.makeRoom(bytes, couldRun ? Victims.SERVED_ONCE : Victims.IDLE, now);
+    }
+    if (paused || !queue.isHandled(lane.type())) {
       // In a wide queue, only a type that is noted here can call a worker from another dispatcher.
       return (queue.peers().wide() && !paused)
           ? eviction.makeRoom(bytes, Victims.IDLE, now)
@@ -230,16 +255,21 @@ public final class Catalog {
     return eviction.makeRoom(bytes, victims, now)
         || (victims == Victims.ANY
             && topology != null
-            && topology.limitsOf(queue.name(), type).isEmpty()
+            && topology.limitsOf(lane).isEmpty()
             && eviction.displaceLimited(bytes, now));
   }
 
   /** Jobs of a type that has no record wait at this session's shard. */
-  private void missed(JobQueue queue, String type, Session session) {
+  private void missed(JobQueue queue, TypeName lane, Session session) {
     session.missTypes();
-    if (!policyOf(queue.name(), type).paused()) {
+    String type = lane.type();
+    if (!policyOf(lane).paused()) {
       if (!queue.isHandled(type)) {
         queue.missType();
+      }
+      if (lane.tenant() != null) {
+        queue.missTenant();
+        return;
       }
       for (Pool pool : queue.pools().values()) {
         if (pool.handles(type)) {
@@ -272,6 +302,7 @@ public final class Catalog {
     matchers.forEach(Matcher::tick);
     forgetSomeIdleTypes(now);
     eviction.tick(now);
+    tenantEviction.tick(now);
     eviction.makeRoom(0, Victims.ANY, now);
   }
 
@@ -280,18 +311,18 @@ public final class Catalog {
     JobType type = queue.types().get(name);
     int bytes = TYPE_BYTES + 2 * name.length();
     if (type == null && !memory.isShortOfRecords() && memory.tryRecord(Use.TYPES, bytes)) {
-      type = add(queue, name);
+      type = add(queue, new TypeName(queue.name(), name));
       type.paidFor(bytes);
       type.markActive(now);
     }
     return type;
   }
 
-  private JobType add(JobQueue queue, String name) {
-    var type = new JobType(queue, name, policyOf(queue.name(), name), agenda);
-    eviction.add(type);
-    limiter.bind(type.throttle(), queue.name(), name);
-    queue.types().put(name, type);
+  private JobType add(JobQueue queue, TypeName lane) {
+    var type = new JobType(queue, lane, policyOf(lane), agenda);
+    evictionOf(type).add(type);
+    limiter.bind(type.throttle(), lane);
+    queue.add(type);
     for (Pool pool : queue.pools().values()) {
       link(type, pool);
     }
@@ -328,7 +359,7 @@ public final class Catalog {
       }
     }
     recount.add(Use.WORKERS, lists.sparseListBytes());
-    forEachType(type -> recount.add(Use.TYPES, type.recordBytes()));
+    forEachType(type -> recount.add(useOf(type.laneName()), type.recordBytes()));
     matchers.forEach(matcher -> matcher.recount(recount));
     listings.recount(recount);
   }
@@ -342,6 +373,7 @@ public final class Catalog {
         topology != null
             && topology.map().policies().equals(next.map().policies())
             && topology.map().defined().limits().equals(next.map().defined().limits());
+    Topology last = topology;
     topology = next;
     limiter.topologyChanged(next);
     for (JobQueue queue : queues.values()) {
@@ -351,11 +383,20 @@ public final class Catalog {
         continue;
       }
       queue.pools().values().forEach(pool -> lookAgain(queue, pool));
+      Map<String, Policy> tenantsBefore =
+          last == null ? Map.of() : last.limitedTenants().of(queue.name());
+      Map<String, Policy> tenants = next.limitedTenants().of(queue.name());
+      boolean limitsMoreTenants = !tenantsBefore.keySet().containsAll(tenants.keySet());
       for (JobType type : queue.types().values()) {
-        PolicyInForce policy = policyOf(queue.name(), type.name());
-        if (policy.limit() != null || !policy.equals(type.policy())) {
+        PolicyInForce policy = policyOf(type.laneName());
+        String tenant = type.tenant();
+        boolean tenantsChanged =
+            tenant == null
+                ? limitsMoreTenants && type.hasJobs()
+                : !Objects.equals(tenantsBefore.get(tenant), tenants.get(tenant));
+        if (policy.limit() != null || !policy.equals(type.policy()) || tenantsChanged) {
           type.changePolicy(policy);
-          limiter.bind(type.throttle(), queue.name(), type.name());
+          limiter.bind(type.throttle(), type.laneName());
           changed.accept(type, now);
         }
       }
@@ -368,6 +409,9 @@ public final class Catalog {
     workerlessQueues = 0;
     boolean checksAll = mayBeIdle.isEmpty();
     for (JobQueue queue : List.copyOf(queues.values())) {
+      if (queue.takeMissedTenants()) {
+        queue.pools().values().forEach(pool -> lookAgain(queue, pool));
+      }
       if (asksForStranded && queue.takeMissedTypes()) {
         lookAgain(queue, null);
       }
@@ -500,16 +544,24 @@ public final class Catalog {
       BitSet waitsAt = new BitSet();
       type.lanes().forEach(lane -> waitsAt.or(lane.backlog().forgetAll()));
       waitsAt.andNot(sessions.lapsed());
-      waitsAt.stream().forEach(index -> missed(type.queue(), type.name(), sessions.at(index)));
+      waitsAt.stream().forEach(index -> missed(type.queue(), type.laneName(), sessions.at(index)));
     }
     type.claims().forEach(Claim::close);
     if (type.queue().matcher() != null) {
       type.queue().matcher().forget(type);
     }
-    type.queue().types().remove(type.name());
+    type.queue().remove(type);
     limiter.unbind(type.throttle());
-    eviction.remove(type);
-    memory.free(Use.TYPES, type.recordBytes());
+    evictionOf(type).remove(type);
+    memory.free(useOf(type.laneName()), type.recordBytes());
+  }
+
+  private TypeEviction evictionOf(JobType type) {
+    return type.tenant() == null ? eviction : tenantEviction;
+  }
+
+  private static Use useOf(TypeName lane) {
+    return lane.tenant() == null ? Use.TYPES : Use.TENANTS;
   }
 
   private void link(JobType type, Pool pool) {
@@ -537,7 +589,14 @@ public final class Catalog {
     return topology == null ? Peers.UNKNOWN : Peers.of(topology, queue);
   }
 
-  PolicyInForce policyOf(String queue, String type) {
-    return topology == null ? UNKNOWN_POLICY : topology.policyOf(queue, type);
+  /** A paused tenant's lane has its type's policy, but paused. */
+  private PolicyInForce policyOf(TypeName lane) {
+    if (topology == null) {
+      return UNKNOWN_POLICY;
+    }
+    PolicyInForce policy = topology.policyOf(lane.queue(), lane.type());
+    return topology.limitedTenants().pauses(lane)
+        ? Records.with(PolicyInForce.class, policy, "paused", true)
+        : policy;
   }
 }

@@ -37,6 +37,7 @@ public final class TypeEviction {
   private static final long LEAVING_MAX = 5 * Nanos.SECOND;
 
   private final Memory memory;
+  private final Use use;
   private final ObjLongConsumer<JobType> changed;
   private final ObjLongConsumer<JobType> evict;
 
@@ -47,9 +48,11 @@ public final class TypeEviction {
   private final Map<JobType, Long> leaving = new LinkedHashMap<>();
 
   /** {@code evict} frees the type's record, and calls {@link #remove}. */
-  TypeEviction(Memory memory, ObjLongConsumer<JobType> changed, ObjLongConsumer<JobType> evict) {
+  TypeEviction(
+      Memory memory, Use use, ObjLongConsumer<JobType> changed, ObjLongConsumer<JobType> evict) {
     this.changed = changed;
     this.memory = memory;
+    this.use = use;
     this.evict = evict;
   }
 
@@ -114,7 +117,7 @@ public final class TypeEviction {
   }
 
   private long victimsFor(long bytes) {
-    return 1 + Math.max(0, bytes - memory.recordRoomBytes(Use.TYPES)) / Catalog.TYPE_BYTES;
+    return 1 + Math.max(0, bytes - memory.recordRoomBytes(use)) / Catalog.TYPE_BYTES;
   }
 
   private boolean sweep(long bytes, Victims victims, long steps, long now) {
@@ -145,6 +148,6 @@ public final class TypeEviction {
   }
 
   private boolean fits(long bytes) {
-    return bytes <= memory.recordRoomBytes(Use.TYPES);
+    return bytes <= memory.recordRoomBytes(use);
   }
 }

@@ -237,7 +237,7 @@ public final class Intake {
     session.countCredit(-bytes);
     memory.free(Use.CREDIT, bytes);
     memory.take(Use.BUFFER, bytes);
-    JobType type = catalog.type(session, nameOf(relayed), Victims.ANY, now);
+    JobType type = catalog.type(session, catalog.laneOf(relayed.job()), Victims.ANY, now);
     BufferedJob job = buffer(session, type, relayed, bytes, Way.PUSHED, now);
     if (job != null) {
       fresh.add(job);
@@ -308,9 +308,12 @@ public final class Intake {
       memory.free(Use.BUFFER, bytes);
       return null;
     }
-    if (type == null || !type.isServed() || session.recalled()) {
+    if (type == null
+        || !type.isServed()
+        || session.recalled()
+        || catalog.isMisplaced(relayed.job(), type)) {
       memory.free(Use.BUFFER, bytes);
-      session.hold(nameOf(relayed));
+      session.hold(catalog.laneOf(relayed.job()));
       session.giveBack(sequence);
       return null;
     }
@@ -339,14 +342,14 @@ public final class Intake {
     return now - waitedMillis * Nanos.MILLI;
   }
 
-  private static TypeName nameOf(Relayed relayed) {
-    return relayed.job().lane();
-  }
-
   private Listings.Taken takePage(Session session, Listed page, Victims victims, long now) {
     Listings.Taken taken = Listings.Taken.ALL_KNOWN;
     for (Waiting waiting : page.waiting()) {
-      boolean wanted = catalog.find(waiting.name()) == null && catalog.isServed(waiting.name());
+      // Limited tenants that find no room must not hold up the pages behind them.
+      boolean wanted =
+          waiting.name().tenant() == null
+              && catalog.find(waiting.name()) == null
+              && catalog.isServed(waiting.name());
       noteWaiting(session, waiting, victims, now);
       if (wanted && taken != Listings.Taken.SOME_REFUSED) {
         taken =

@@ -320,8 +320,7 @@ final class Gate {
 
   Want want(long now) {
     boolean waits =
-        waiting.anyMatch(
-            member -> member.owner().hasTakers() && (!name.shared() || member.hasOwnSlots()));
+        waiting.anyMatch(member -> member.owner().hasTakers() && member.hasSlotsBefore(this));
     usedAt = waits ? now : usedAt;
     var want =
         new Want(

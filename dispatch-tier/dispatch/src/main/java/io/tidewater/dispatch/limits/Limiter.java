@@ -4,6 +4,7 @@ import io.tidewater.platform.Network;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.LimitMessage.PermitsGranted;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,8 +39,11 @@ public final class Limiter {
   }
 
   /** Puts a type under the limits that its policy now gives it. */
-  public void bind(Throttle throttle, String queue, String type) {
-    List<Limit.Name> names = topology.limitsOf(queue, type);
+  public void bind(Throttle throttle, TypeName lane) {
+    bind(throttle, lane.queue(), topology.limitsOf(lane));
+  }
+
+  void bind(Throttle throttle, String queue, List<Limit.Name> names) {
     if (names.isEmpty()) {
       unbind(throttle);
       return;

@@ -9,7 +9,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One type's way through its limits: its own, a shared one, both or none. */
+/**
+ * One type's way through its limits, which stand in this order: a tenant's, its own, a shared one.
+ */
 public final class Throttle {
   /** The type. */
   public interface Owner {
@@ -85,7 +87,12 @@ public final class Throttle {
       return true;
     }
     gates.forEach(gate -> gate.await(this));
-    heldBy = gates.stream().anyMatch(Gate::isFull) ? Cause.CONCURRENCY_LIMIT : Cause.RATE_LIMIT;
+    Gate first = gates.getFirst();
+    if (first.name().isOfTenant() && !first.isOpen(now)) {
+      heldBy = Cause.TENANT_LIMIT;
+    } else {
+      heldBy = gates.stream().anyMatch(Gate::isFull) ? Cause.CONCURRENCY_LIMIT : Cause.RATE_LIMIT;
+    }
     heldAt = now;
     return false;
   }
@@ -157,7 +164,7 @@ public final class Throttle {
       // Under a shared limit it must wait its turn, though its own limit would let it go on.
       boolean shares = !gates.isEmpty() && gates.stream().anyMatch(gate -> gate.name().shared());
       for (int i = 0; i < gates.size(); i++) {
-        if (gates.get(i).name().shared() == shares) {
+        if (gates.get(i).name().shared() == shares || gates.get(i).name().isOfTenant()) {
           gates.get(i).wake(now);
         }
       }
@@ -199,9 +206,9 @@ public final class Throttle {
     return turn;
   }
 
-  /** A shared limit's slots are of no use to it until it has some of its own limit. */
-  boolean hasOwnSlots() {
-    return gates.stream().allMatch(gate -> gate.name().shared() || gate.hasSlots());
+  /** A limit's slots are of no use to it until it has some of each earlier limit. */
+  boolean hasSlotsBefore(Gate later) {
+    return gates.stream().takeWhile(gate -> gate != later).allMatch(Gate::hasSlots);
   }
 
   @Nullable QueuePermits permits() {
@@ -239,7 +246,7 @@ public final class Throttle {
     }
   }
 
-  private void count(int change) {
+  void count(int change) {
     counted += change;
     for (int i = 0; i < gates.size(); i++) {
       gates.get(i).count(change);

@@ -20,7 +20,9 @@ public final class Memory {
     /** The records of workers, and of the queues, pools and permits that they are served by. */
     WORKERS,
     SESSIONS,
-    TYPES
+    TYPES,
+    /** The records of limited tenants, which so take no room from any type. */
+    TENANTS
   }
 
   private final long limitBytes;
@@ -58,8 +60,14 @@ public final class Memory {
     return bytesForJobs() / 2;
   }
 
-  /** What workers or types may hold. Types have what the others leave, and a little in any case. */
+  /**
+   * What workers, types or limited tenants may hold. Types have what the others leave, and a little
+   * in any case.
+   */
   public long recordBudgetBytes(Use use) {
+    if (use == Use.TENANTS) {
+      return limitBytes / 10;
+    }
     return use == Use.WORKERS
         ? limitBytes * 7 / 16
         : Math.max(
@@ -73,7 +81,7 @@ public final class Memory {
 
   /** Whether records that only inform, such as those of idle types, should make way. */
   public boolean isShortOfRecords() {
-    return recordBytes() > limitBytes * 3 / 8;
+    return recordBytes() - bytesOf(Use.TENANTS) > limitBytes * 3 / 8;
   }
 
   public boolean hasTooManyLeases() {
@@ -112,7 +120,7 @@ public final class Memory {
   }
 
   private long recordBytes() {
-    return bytesOf(Use.WORKERS) + bytesOf(Use.SESSIONS) + bytesOf(Use.TYPES);
+    return bytesOf(Use.WORKERS) + bytesOf(Use.SESSIONS) + bytesOf(Use.TYPES) + bytesOf(Use.TENANTS);
   }
 
   private long bytesForJobs() {

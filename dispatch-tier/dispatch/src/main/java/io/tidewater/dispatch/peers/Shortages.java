@@ -198,8 +198,7 @@ public final class Shortages {
   }
 
   private static boolean isStranded(JobQueue queue, String name, long now) {
-    JobType type = queue.types().get(name);
-    return type != null && !type.hasTakers() && isHungry(type, now);
+    return queue.recordsOf(name).anyMatch(type -> !type.hasTakers() && isHungry(type, now));
   }
 
   private static boolean isHungry(JobType type, long now) {

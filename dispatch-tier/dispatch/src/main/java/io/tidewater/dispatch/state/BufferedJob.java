@@ -50,7 +50,7 @@ public final class BufferedJob extends HeldJob {
     return relayed;
   }
 
-  @Nullable String tenant() {
+  public @Nullable String tenant() {
     return tenant;
   }
 

@@ -1,8 +1,13 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.protocol.TypeName;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What this dispatcher knows of one queue: its types and its pools of workers. */
@@ -10,7 +15,13 @@ public final class JobQueue {
   public static final int BYTES = 768;
 
   private final String name;
+
+  /** By {@link JobType#key}. */
   private final Map<String, JobType> types = new LinkedHashMap<>();
+
+  /** Those of them that are for limited tenants, by their types' names. */
+  private final Map<String, Set<JobType>> ofTenants = new HashMap<>(0);
+
   private final Map<Pool.Key, Pool> pools = new LinkedHashMap<>();
 
   /** The indexes of the sessions that have sent something of it in their present rounds. */
@@ -18,6 +29,8 @@ public final class JobQueue {
 
   /** Whether a type that could have called workers from another dispatcher has no record. */
   private boolean missedStranded;
+
+  private boolean missedTenants;
 
   /** Null unless it has a sparse pool. */
   private @Nullable Matcher matcher;
@@ -53,6 +66,29 @@ public final class JobQueue {
 
   public Map<String, JobType> types() {
     return types;
+  }
+
+  public @Nullable JobType find(TypeName lane) {
+    return types.get(JobType.keyOf(lane));
+  }
+
+  /** The type's common record, and those for its limited tenants. */
+  public Stream<JobType> recordsOf(String type) {
+    return Stream.concat(
+        Stream.ofNullable(types.get(type)), ofTenants.getOrDefault(type, Set.of()).stream());
+  }
+
+  public void add(JobType type) {
+    types.put(type.key(), type);
+    if (type.tenant() != null) {
+      ofTenants.computeIfAbsent(type.name(), _ -> new LinkedHashSet<>()).add(type);
+    }
+  }
+
+  public void remove(JobType type) {
+    types.remove(type.key());
+    ofTenants.computeIfPresent(
+        type.name(), (_, records) -> records.remove(type) && records.isEmpty() ? null : records);
   }
 
   public Map<Pool.Key, Pool> pools() {
@@ -130,6 +166,18 @@ public final class JobQueue {
   public boolean takeMissedTypes() {
     boolean missed = missedStranded;
     missedStranded = false;
+    return missed;
+  }
+
+  /** A limited tenant may have jobs waiting, and has no record. */
+  public void missTenant() {
+    missedTenants = true;
+  }
+
+  /** Whether it has missed a tenant since the last call. */
+  public boolean takeMissedTenants() {
+    boolean missed = missedTenants;
+    missedTenants = false;
     return missed;
   }
 

@@ -15,10 +15,16 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** One type in one queue: its jobs, in a lane for each priority, and who can run them. */
+/**
+ * One type in one queue: its jobs, in a lane for each priority, and who can run them. A limited
+ * tenant's jobs of the type have such a record to themselves, under the tenant's limit too.
+ */
 public final class JobType implements Throttle.Owner {
   /** A type is behind once its next job has waited this long. */
   static final long BEHIND = 250 * Nanos.MILLI;
+
+  /** Half a surrogate pair, which no name may hold. */
+  private static final char BEFORE_TENANT = Character.MIN_SURROGATE;
 
   private final JobQueue queue;
   private final String name;
@@ -66,12 +72,12 @@ public final class JobType implements Throttle.Owner {
   /** Null while it has one lane. */
   private @Nullable PriorityShares shares;
 
-  public JobType(JobQueue queue, String name, PolicyInForce policy, Agenda agenda) {
-    fullName = new TypeName(queue.name(), name);
-    normal = new Lane(this, fullName);
+  public JobType(JobQueue queue, TypeName lane, PolicyInForce policy, Agenda agenda) {
+    fullName = new TypeName(queue.name(), lane.type());
+    normal = new Lane(this, fullName.forTenant(lane.tenant()));
     lanes = List.of(normal);
     this.queue = queue;
-    this.name = name;
+    name = lane.type();
     this.policy = policy;
     this.agenda = agenda;
   }
@@ -82,6 +88,25 @@ public final class JobType implements Throttle.Owner {
 
   public String name() {
     return name;
+  }
+
+  /** The limited tenant whose jobs it has; null if it has those of all the others. */
+  public @Nullable String tenant() {
+    return normal.name().tenant();
+  }
+
+  /** The name of its normal lane. */
+  public TypeName laneName() {
+    return normal.name();
+  }
+
+  /** Tells it from the other records of its queue. A common record's is the type's name. */
+  public String key() {
+    return keyOf(normal.name());
+  }
+
+  static String keyOf(TypeName lane) {
+    return lane.tenant() == null ? lane.type() : lane.type() + BEFORE_TENANT + lane.tenant();
   }
 
   public TypeName fullName() {
@@ -103,7 +128,7 @@ public final class JobType implements Throttle.Owner {
     if (shares == null) {
       shares = new PriorityShares();
       lanes =
-          fullName
+          laneName()
               .lanes()
               .map(lane -> lane.level() == null ? normal : new Lane(this, lane))
               .toList();
@@ -365,7 +390,7 @@ public final class JobType implements Throttle.Owner {
   }
 
   void tellPeers(int strikes) {
-    if (queue.peers().wide()) {
+    if (queue.peers().wide() && tenant() == null) {
       agenda.strikes().put(this, strikes);
     }
   }

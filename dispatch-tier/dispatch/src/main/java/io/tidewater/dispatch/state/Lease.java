@@ -19,6 +19,7 @@ public final class Lease extends HeldJob {
 
   private final LeaseToken token;
   private final Claim claim;
+  private final @Nullable String tenant;
 
   /** The subscription or poll that was sent the job. */
   private final Taker sentTo;
@@ -81,6 +82,7 @@ public final class Lease extends HeldJob {
     super(job.session(), job.lane(), job.key());
     this.token = token;
     this.claim = claim;
+    tenant = job.tenant();
     this.run = run;
     this.taker = taker;
     sentTo = taker;
@@ -94,6 +96,10 @@ public final class Lease extends HeldJob {
 
   public LeaseToken token() {
     return token;
+  }
+
+  public @Nullable String tenant() {
+    return tenant;
   }
 
   public Claim claim() {

@@ -58,7 +58,7 @@ final class EndingPayloads {
         && !job.isInLine()
         && proposals.owns(job.hash())
         && !proposals.isChanging(job.sequence())
-        && !policies.get().isLimited(job.name());
+        && !policies.get().isLimited(job);
   }
 
   private void free(JobRef job) {

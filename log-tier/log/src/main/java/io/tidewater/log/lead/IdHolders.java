@@ -158,7 +158,7 @@ final class IdHolders {
 
   /** This frees the group at any cluster format. */
   private void dropUncountedLease(JobRef purged) {
-    if (isFifoMessageInFlight(purged) && !policies.get().isLimited(purged.name())) {
+    if (isFifoMessageInFlight(purged) && !policies.get().isLimited(purged)) {
       transitions.apply(purged, new Discard());
     }
   }

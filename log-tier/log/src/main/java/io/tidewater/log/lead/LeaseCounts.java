@@ -45,14 +45,14 @@ final class LeaseCounts {
   private static final int LEASES_PER_COUNT = 1_024;
 
   /** One with no lease is that of a removed job, which may have started. */
-  private record Slot(String type, @Nullable Long leaseId) {
-    static Slot of(JobRef job) {
+  private record Slot(String type, @Nullable String tenant, @Nullable Long leaseId) {
+    static Slot of(JobRef job, @Nullable String tenant) {
       Lease lease = job.state().lease();
-      return new Slot(job.name().type(), lease == null ? null : lease.id());
+      return new Slot(job.name().type(), tenant, lease == null ? null : lease.id());
     }
 
     boolean isFilledBy(JobRef job) {
-      return job.fillsSlot() && (leaseId == null || equals(of(job)));
+      return job.fillsSlot() && (leaseId == null || equals(of(job, tenant)));
     }
   }
 
@@ -63,6 +63,7 @@ final class LeaseCounts {
     final SequencedMap<Long, Slot> open = new LinkedHashMap<>();
 
     final Map<String, Integer> openByType = new TreeMap<>();
+    final Map<String, Integer> openByTenant = new TreeMap<>();
 
     boolean reading = true;
 
@@ -78,9 +79,21 @@ final class LeaseCounts {
       this.epoch = epoch;
     }
 
-    void add(JobRef job) {
-      if (open.put(job.sequence(), Slot.of(job)) == null) {
-        openByType.merge(job.name().type(), 1, Integer::sum);
+    /** {@code tenant} is the job's, if that has a concurrency. */
+    void add(JobRef job, @Nullable String tenant) {
+      Slot slot = Slot.of(job, tenant);
+      Slot earlier = open.put(job.sequence(), slot);
+      count(slot, 1);
+      if (earlier != null) {
+        count(earlier, -1);
+      }
+    }
+
+    void count(Slot slot, int change) {
+      openByType.merge(slot.type, change, (one, other) -> one + other == 0 ? null : one + other);
+      if (slot.tenant != null) {
+        openByTenant.merge(
+            slot.tenant, change, (one, other) -> one + other == 0 ? null : one + other);
       }
     }
   }
@@ -171,8 +184,8 @@ final class LeaseCounts {
         watch,
         () ->
             openLeases.list(
-                name -> name.queue().equals(queue) && isLimited(name),
-                watch::add,
+                name -> name.queue().equals(queue) && mayBeLimited(name),
+                ifLimited(job -> watch.add(job, policies.get().tenantWithConcurrency(job))),
                 () -> count(issuer, queue, watch)));
   }
 
@@ -247,7 +260,11 @@ final class LeaseCounts {
     coveredPolicies =
         map.policies().entrySet().stream()
             .filter(own -> own.getValue().concurrency() != null || own.getValue().limit() != null)
-            .collect(Collectors.toMap(Map.Entry::getKey, own -> isLimited(own.getKey())));
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey,
+                    own ->
+                        own.getKey().tenant() != null || policies.get().isLimited(own.getKey())));
     if (coveredPolicies.containsValue(true) && !coveredPolicies.equals(before)) {
       Consumer<JobRef> cover = job -> fences.cover(job.name().queue(), job.leaseOverAtMillis());
       Runnable done =
@@ -256,7 +273,7 @@ final class LeaseCounts {
             searches--;
           };
       searches++;
-      proposals.afterCommit(() -> openLeases.list(this::isLimited, cover, done));
+      proposals.afterCommit(() -> openLeases.list(this::mayBeLimited, ifLimited(cover), done));
     }
   }
 
@@ -308,7 +325,7 @@ final class LeaseCounts {
         // The relay would come to it only after the backlog, which waits for its slot.
         expiry.endLeaseIfOver(job);
       } else {
-        watch.openByType.computeIfPresent(slot.type, (_, count) -> count == 1 ? null : count - 1);
+        watch.count(slot, -1);
       }
     }
     Map<String, Integer> open = new TreeMap<>(watch.openByType);
@@ -316,11 +333,25 @@ final class LeaseCounts {
         .limitedOf(queue)
         .forEach(leases -> open.merge(leases.type(), leases.size(), Integer::sum));
     var hashes = new Hashes(range.firstHash(), range.lastHash());
-    var count = new Count(hashes, open, watch.horizon, watch.reviewed);
+    var count =
+        new Count(
+            hashes,
+            open,
+            watch.horizon,
+            watch.reviewed,
+            watch.openByTenant.isEmpty() ? null : new TreeMap<>(watch.openByTenant));
     network.send(issuer, new LeasesCounted(store.shard(), queue, watch.epoch, term, count));
   }
 
-  private boolean isLimited(TypeName name) {
-    return policies.get().isLimited(name);
+  private boolean mayBeLimited(TypeName name) {
+    return policies.get().mayBeLimited(name);
+  }
+
+  private Consumer<JobRef> ifLimited(Consumer<JobRef> visitor) {
+    return job -> {
+      if (policies.get().isLimited(job)) {
+        visitor.accept(job);
+      }
+    };
   }
 }

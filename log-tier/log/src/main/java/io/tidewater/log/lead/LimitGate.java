@@ -31,7 +31,7 @@ final class LimitGate {
   /** After {@code WAIT}, {@code retry} runs when it is worth asking again. */
   Verdict check(JobRef job, LeaseToken token, Lease lease, long waitedMillis, Runnable retry) {
     Epoch epoch = token.slotEpoch();
-    if (epoch == null && !policies.get().isLimited(job.name())) {
+    if (epoch == null && !policies.get().isLimited(job)) {
       return Verdict.PASS;
     }
     String queue = job.name().queue();

@@ -7,6 +7,7 @@ import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
+import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
@@ -120,6 +121,28 @@ public final class Policies {
 
   boolean isLimited(TypeName name) {
     return topology.hasConcurrencyLimit(name.queue(), name.type());
+  }
+
+  /** Whether a concurrency counts the job: that of its type, or of its tenant. */
+  boolean isLimited(JobRef job) {
+    return isLimited(job.name()) || tenantWithConcurrency(job) != null;
+  }
+
+  /** Whether that may be so for some job of the type. */
+  boolean mayBeLimited(TypeName name) {
+    return isLimited(name) || !topology.limitedTenants().withConcurrency(name.queue()).isEmpty();
+  }
+
+  /** The job's tenant, if that has a concurrency. */
+  @Nullable String tenantWithConcurrency(JobRef job) {
+    String queue = job.name().queue();
+    String tenant = topology.limitedTenants().nameOf(queue, job.tenant());
+    return topology.limitedTenants().policyOf(queue, tenant).concurrency() == null ? null : tenant;
+  }
+
+  boolean hasSlowRate(JobRef job) {
+    return topology.limitsOf(topology.limitedTenants().laneOf(job.name(), job.tenant())).stream()
+        .anyMatch(limit -> SlowStart.isNeededFor(topology.limitOf(job.name().queue(), limit)));
   }
 
   long rememberMillis(TypeName name) {

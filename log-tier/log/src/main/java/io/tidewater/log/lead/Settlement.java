@@ -21,8 +21,6 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
-import io.tidewater.protocol.SlowStart;
-import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.message.RelayMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -262,13 +260,7 @@ public final class Settlement {
     return next.is(Action.EXTEND)
         && next.outcome().precedesStart() != null
         && next.lease().epoch() != null
-        && hasSlowRate(job.name().queue(), job.name().type());
-  }
-
-  private boolean hasSlowRate(String queue, String type) {
-    Topology topology = policies.get().topology();
-    return topology.limitsOf(queue, type).stream()
-        .anyMatch(limit -> SlowStart.isNeededFor(topology.limitOf(queue, limit)));
+        && policies.get().hasSlowRate(job);
   }
 
   private OfRun eventOf(Pending next, JobRef job) {

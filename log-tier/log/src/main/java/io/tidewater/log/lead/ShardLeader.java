@@ -155,6 +155,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Teller teller;
   private final BatchCounts batchCounts;
   private final Lookups lookups;
+  private final TenantRankings tenantRankings;
   private final EndWaits endWaits;
   private final Bounds bounds;
   private final Sweeps sweeps;
@@ -248,6 +249,7 @@ public final class ShardLeader implements Issuer.Host {
             leftoversOf);
     turns = new KeyTurns(store, proposals, transitions, hashRange, policies, fronts);
     blockedAges = new BlockedAges(store, hashRange::serves, platform.clock());
+    tenantRankings = new TenantRankings(store, proposals, hashRange);
     var localIds = new LocalIds(hashRange, platform.random());
     queueQuotas = new QueueQuotas(group, store, proposals, hashRange, policies, platform);
     oldStandIns = new OldStandIns(group, store, proposals, hashRange, policies);
@@ -416,6 +418,7 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.Move move -> moves.receive(call.answeredThrough(relay::afterDrops), move);
       case ShardRequest.FollowUp next ->
           followUps.receive(call.answeredThrough(relay::afterDrops), next);
+      case ShardRequest.RankTenants rank -> tenantRankings.receive(call, rank);
       case ShardRequest.FindBatch find -> batchCounts.lookUp(call, find);
       case ShardRequest.CloseBatch close -> batchCounts.close(call, close);
       case ShardRequest.HoldEnds hold -> endHolds.serve(call, hold);

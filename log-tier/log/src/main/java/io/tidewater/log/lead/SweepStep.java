@@ -138,6 +138,7 @@ final class SweepStep {
       case FORGET_IDS ->
           job.state() instanceof Remembered || (job.isDead() && job.sequel() == null);
       case LIST_WAITING -> job.state().asWaiting() != null || job.state() instanceof Awaiting;
+      case LIST_FAILING -> job.isFailing();
       case RETRY_NOW -> {
         Waiting waiting = job.state().asWaiting();
         yield waiting != null && waiting.backsOffAt(clock.wallMillis());

@@ -206,7 +206,7 @@ final class Sweeps {
     Sequences.Kind kind =
         switch (request.operation()) {
           case LIST_DEAD, REDRIVE, DELETE_DEAD -> Sequences.Kind.DEAD;
-          case RETRY_NOW -> Sequences.Kind.NOT_DEAD_WITH_STATUS;
+          case RETRY_NOW, LIST_FAILING -> Sequences.Kind.NOT_DEAD_WITH_STATUS;
           case FORGET_IDS -> Sequences.Kind.WITH_STATUS;
           case PURGE, LIST_WAITING -> Sequences.Kind.UNFINISHED;
           case EXPORT, EXPORT_FINISHED -> Sequences.Kind.ALL;
@@ -245,7 +245,7 @@ final class Sweeps {
 
   private boolean loads(Sweep request, JobRef job) {
     return switch (request.operation()) {
-      case LIST_DEAD, LIST_WAITING, EXPORT, EXPORT_FINISHED, REDRIVE -> true;
+      case LIST_DEAD, LIST_WAITING, LIST_FAILING, EXPORT, EXPORT_FINISHED, REDRIVE -> true;
       case DELETE_DEAD -> !request.dryRun() && deadLetters.deleteLoads(job);
       case PURGE -> !request.dryRun() && unfinished.purgeLoads(job);
       case RETRY_NOW -> UnfinishedSweeps.retryLoads(job);
@@ -266,7 +266,7 @@ final class Sweeps {
       case PURGE -> unfinished.purge(step, chosen);
       case DELETE_DEAD -> deadLetters.delete(step, chosen);
       case FORGET_IDS -> deadLetters.forgetIds(step, chosen);
-      case LIST_DEAD, LIST_WAITING, EXPORT_FINISHED ->
+      case LIST_DEAD, LIST_WAITING, LIST_FAILING, EXPORT_FINISHED ->
           lookups.replyWithJobs(step.call(), chosen, "", step.nextCursor());
       case EXPORT -> {
         byte[] next = step.nextCursor();

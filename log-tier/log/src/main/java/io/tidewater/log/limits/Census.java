@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,8 @@ final class Census {
   /** What decides which types' leases a shard lists, as of the map with this version. */
   private final Map<String, Boolean> limitedTypes;
 
+  private final Set<String> limitedTenants;
+
   private long mapVersion;
   private boolean outdated;
   private Stage stage = Stage.NEW;
@@ -89,6 +92,7 @@ final class Census {
     this.platform = platform;
     mapVersion = host.topology().map().version();
     limitedTypes = limitedTypesNow();
+    limitedTenants = limitedTenantsNow();
   }
 
   /** Whether it may lack leases, as the types that are under a concurrency have changed. */
@@ -101,9 +105,16 @@ final class Census {
   void followMap() {
     long version = host.topology().map().version();
     if (version != mapVersion && !outdated) {
-      outdated = version > mapVersion + 1 || !limitedTypesNow().equals(limitedTypes);
+      outdated =
+          version > mapVersion + 1
+              || !limitedTypesNow().equals(limitedTypes)
+              || !limitedTenantsNow().equals(limitedTenants);
       mapVersion = version;
     }
+  }
+
+  private Set<String> limitedTenantsNow() {
+    return host.topology().limitedTenants().withConcurrency(queue);
   }
 
   /** The queue's own policy stands for all types that have none. */
@@ -272,7 +283,7 @@ final class Census {
     // An answer that was overtaken only holds permits back until the next.
     answer.count =
         before != null && before.open().isEmpty()
-            ? new Count(count.hashes(), before.open(), count.horizon(), count.reviewed())
+            ? new Count(count.hashes(), before.open(), count.horizon(), count.reviewed(), null)
             : count;
     if (before == null) {
       answer.inherited = count.horizon();
@@ -315,6 +326,12 @@ final class Census {
                 open.merge(limit, leases, Integer::sum);
               }
             });
+        if (count.openByTenant() != null) {
+          count
+              .openByTenant()
+              .forEach((tenant, leases) ->
+                  open.merge(Limit.Name.ofTenant(tenant), leases, Integer::sum));
+        }
       }
     }
     return open;

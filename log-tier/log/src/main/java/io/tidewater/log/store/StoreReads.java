@@ -7,6 +7,8 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Position;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.files.RecordReader.Extent;
+import io.tidewater.log.store.index.OneTenantRows;
+import io.tidewater.log.store.index.OneTenantRows.Part;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SlotRow;
 import io.tidewater.log.store.index.SpillFile;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -176,6 +179,40 @@ public final class StoreReads {
               () -> Optional.ofNullable(store.index().lanes().read(name)),
               lane -> scanLane(lane.orElse(null), scan, done));
     }
+  }
+
+  /**
+   * Like {@link #scan}, for one tenant's jobs.
+   *
+   * @param timedTo only jobs with a status that lie before this are wanted
+   */
+  public void scanTenant(
+      TypeName name, long tenant, Scan scan, Position timedTo, BiConsumer<Stretch, Stretch> done) {
+    if (scan.plainFrom().min(scan.timedFrom()).equals(Position.END)) {
+      done.accept(stretch(name, Part.NONE), stretch(name, Part.NONE));
+      return;
+    }
+    Rows.Lane cached = store.cold().lanes().cached(name);
+    run(
+        () -> {
+          Rows.Lane lane = cached != null ? cached : store.index().lanes().read(name);
+          if (lane == null) {
+            return List.of(Part.NONE, Part.NONE);
+          }
+          var rows = new OneTenantRows(store.index(), lane.number(), tenant);
+          return List.of(
+              scan.plainFrom().equals(Position.END)
+                  ? Part.NONE
+                  : rows.plain(scan.plainFrom().sequence(), scan.count()),
+              rows.timed(scan.timedFrom(), timedTo, scan.count()));
+        },
+        parts -> done.accept(stretch(name, parts.getFirst()), stretch(name, parts.getLast())));
+  }
+
+  private Stretch stretch(TypeName name, Part part) {
+    return new Stretch(
+        part.rows().stream().map(row -> ifUnchanged(row, name)).filter(Objects::nonNull).toList(),
+        part.next());
   }
 
   private void scanLane(Rows.@Nullable Lane lane, Scan scan, BiConsumer<Stretch, Stretch> done) {

@@ -102,7 +102,7 @@ public final class TenantReads {
               Rows.Lane lane = cached != null ? cached : store.index().lanes().read(name);
               TenantWalk.Lap lap =
                   lane == null
-                      ? new TenantWalk.Lap(List.of(), true, start.untenantedFrom())
+                      ? new TenantWalk.Lap(List.of(), true, start.untenantedFrom(), List.of())
                       : walks.apply(lane.number()).walk(count);
               List<Extent> extents = firstExtents(lap, bytes);
               var walked = new Walked(lap, List.of(), load(extents));

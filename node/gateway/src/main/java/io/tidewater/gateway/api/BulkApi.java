@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tidewater.client.AsyncAdmin;
 import io.tidewater.client.BulkOperation;
 import io.tidewater.client.core.SweepStart;
+import io.tidewater.gateway.cluster.UnknownQueues;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JsonInput;
@@ -55,7 +56,7 @@ enum BulkApi {
     Order order = call.request().json(this::read);
     Selection selection = order.selection();
     if (selection == null) {
-      return completedFuture(reply(order, 0, 0, null));
+      return completedFuture(reply(order, 0, 0, null, false));
     }
     if (!removes || order.dryRun()) {
       return carryOut(call, order, call.cluster().admin().bulk(operation, selection));
@@ -119,7 +120,16 @@ enum BulkApi {
             .thenRun(bulk::stop);
     call.request().whenAbandoned(bulk::stop);
     return counted.thenCompose(count -> {
-      Response reply = reply(order, count, bulk.skipped(), bulk.cursor());
+      Selection selection = order.selection();
+      if (removes
+          && count == 0
+          && bulk.cursor() == null
+          && selection != null
+          && selection.keys().isEmpty()) {
+        return UnknownQueues.includes(call.cluster().admin(), selection.queue())
+            .thenApply(unknown -> reply(order, 0, bulk.skipped(), null, unknown));
+      }
+      Response reply = reply(order, count, bulk.skipped(), bulk.cursor(), false);
       // Resting before the reply keeps the rate across a caller's consecutive requests.
       long restNanos =
           (long) (count * 1e9 / order.ratePerSecond()) - (System.nanoTime() - startNanos);
@@ -130,11 +140,15 @@ enum BulkApi {
     });
   }
 
-  private Response reply(Order order, long count, long skipped, @Nullable String cursor) {
+  private Response reply(
+      Order order, long count, long skipped, @Nullable String cursor, boolean unknownQueue) {
     return Response.json(out -> {
       out.writeNumberProperty(countField, count);
       if (skipped > 0) {
         out.writeNumberProperty("skipped", skipped);
+      }
+      if (unknownQueue) {
+        out.writeBooleanProperty("unknown_queue", true);
       }
       if (order.dryRun()) {
         out.writeBooleanProperty("dry_run", true);

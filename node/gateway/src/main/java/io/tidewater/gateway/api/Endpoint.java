@@ -51,6 +51,11 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint("GET", "/v1/policies/{queue}/{type}", PoliciesApi::get),
         new Endpoint("PUT", "/v1/policies/{queue}/{type}", PoliciesApi::merge),
         new Endpoint("DELETE", "/v1/policies/{queue}/{type}", PoliciesApi::delete),
+        new Endpoint("GET", "/v1/tenants", Set.of("queue", "type", "by", "limit"), TenantsApi::top),
+        new Endpoint("GET", "/v1/tenants/{queue}/{tenant}", TenantsApi::get),
+        new Endpoint("PUT", "/v1/tenants/{queue}/{tenant}", TenantsApi::merge),
+        new Endpoint("DELETE", "/v1/tenants/{queue}/{tenant}", TenantsApi::delete),
+        new Endpoint("GET", "/v1/tenant-limits", Set.of("queue"), TenantsApi::limited),
         new Endpoint("GET", "/v1/limits", DefinitionsApi::listLimits),
         new Endpoint("GET", "/v1/limits/{name}", DefinitionsApi::getLimit),
         new Endpoint("PUT", "/v1/limits/{name}", DefinitionsApi::putLimit),
@@ -76,7 +81,9 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
         new Endpoint(
             "GET",
             "/v1/waiting",
-            Set.of("queue", "type", "tenant", "batch", "from_ms", "to_ms", "limit", "cursor"),
+            Set.of(
+                "queue", "type", "tenant", "batch", "from_ms", "to_ms", "failed", "limit",
+                "cursor"),
             ListsApi::waiting),
         new Endpoint("GET", "/v1/workers", Set.of("queue", "limit", "cursor"), ListsApi::workers),
         new Endpoint("POST", "/v1/dead/redrive", BulkApi.REDRIVE::run),
@@ -97,6 +104,8 @@ public record Endpoint(String method, String path, Set<String> parameters, Handl
   public boolean isAboutSettings() {
     return path.startsWith("/v1/policies")
         || path.startsWith("/v1/limits")
+        || path.startsWith("/v1/tenants/")
+        || path.equals("/v1/tenant-limits")
         || path.startsWith("/v1/schedules");
   }
 

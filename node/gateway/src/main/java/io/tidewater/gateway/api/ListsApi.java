@@ -20,7 +20,7 @@ final class ListsApi {
   }
 
   static CompletableFuture<Response> waiting(Call call) {
-    return list(call, Operation.LIST_WAITING);
+    return list(call, call.flag("failed") ? Operation.LIST_FAILING : Operation.LIST_WAITING);
   }
 
   static CompletableFuture<Response> workers(Call call) {

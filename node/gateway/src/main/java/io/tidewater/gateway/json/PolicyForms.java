@@ -4,7 +4,6 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -26,7 +25,7 @@ public final class PolicyForms {
   public static JsonObject allOf(Topology topology) {
     return JsonObject.listing(
         "policies",
-        new TreeMap<>(topology.map().policies()).entrySet(),
+        topology.map().typePolicies().entrySet(),
         own ->
             of(
                 own.getKey(),

@@ -48,6 +48,24 @@ public final class PolicyReader {
     return changeOf(fields);
   }
 
+  /** Takes a tenant's fields, or a whole reply about that tenant, edited or not. */
+  public static PolicyChange readTenant(JsonInput in, String queue, String tenant) {
+    Map<Field, Policy> fields = new EnumMap<>(Field.class);
+    in.beginObject();
+    for (String name = in.nextFieldEvenIfNull(); name != null; name = in.nextFieldEvenIfNull()) {
+      switch (name) {
+        case "queue", "tenant" -> {
+          if (!in.string().equals(name.equals("queue") ? queue : tenant)) {
+            throw in.invalid("must be the same as in the path");
+          }
+        }
+        case "paused", "rate_per_s", "concurrency" -> readField(name, in, fields);
+        default -> throw in.unknownField();
+      }
+    }
+    return changeOf(fields);
+  }
+
   /** A value in force that was not edited is left out, so that it goes on being inherited. */
   private static Map<Field, Policy> withEdits(
       Map<Field, Policy> own, Map<Field, Policy> inForce, PolicyAsRead asRead) {

@@ -40,7 +40,7 @@ public record TypeSummary(LogType log, DispatchType dispatch, boolean paused) {
     return of(
         stats,
         topology.map().policies().keySet().stream()
-            .filter(name -> !name.type().equals(TypeName.ANY))
+            .filter(name -> !name.type().equals(TypeName.ANY) && name.tenant() == null)
             .filter(paused)
             .toList(),
         paused,

@@ -35,8 +35,8 @@ record Deleting(SqsCall call, String queue, AsyncAdmin admin, @Nullable String n
             ? null
             : Digests.sha256Of(ByteBuffer.wrap(id.getBytes(UTF_8))).substring(0, 12);
     Deleting deleting = new Deleting(call, call.queue(), name);
-    return Queues.purgeOf(call.cluster().admin(), call.queue())
-        .start()
+    return Queues.requireKnown(call)
+        .thenCompose(_ -> Queues.purgeOf(call.cluster().admin(), call.queue()).start())
         .thenCompose(_ -> deleting.admin.cachedTopology())
         .thenCompose(topology -> deleting.mark(topology.map()))
         .thenCompose(_ -> deleting.withLastBound(deleting::removeLateSends))

@@ -45,6 +45,12 @@ record QueueSettings(Policy policy) {
   private static final int RECEIVES_MAX = 1_000;
   private static final String TAG_PREFIX = "sqs-tag:";
 
+  private static final String DEFLATED_PREFIX = "sqs-deflated:";
+
+  /** A long attribute is kept deflated, as all policies share a few megabytes. */
+  private static final int PLAIN_CHARS_MAX = 512;
+
+  private static final int ATTRIBUTE_CHARS_MAX = 32 << 10;
   private static final int DELETERS_MAX = 16;
   private static final long DELETED_FOR_MILLIS = 600_000;
 
@@ -257,7 +263,13 @@ record QueueSettings(Policy policy) {
             Math.max(leaseMillisMin(queue), 1000 * checked(name, value, 0, VISIBILITY_SECONDS_MAX));
       } else {
         String label = labelFor(queue, name, value);
-        labels.compute(PREFIX + name, (_, _) -> label.isEmpty() ? null : label);
+        boolean deflates =
+            INERT.contains(name)
+                && label.length() > PLAIN_CHARS_MAX
+                && label.length() <= ATTRIBUTE_CHARS_MAX
+                && Limits.checkUnicode(name, label) == null;
+        labels.compute(PREFIX + name, (_, _) -> label.isEmpty() || deflates ? null : label);
+        labels.compute(DEFLATED_PREFIX + name, (_, _) -> deflates ? Deflated.of(label) : null);
       }
     }
     if (!Fifo.is(queue)) {
@@ -335,7 +347,9 @@ record QueueSettings(Policy policy) {
   }
 
   private @Nullable String label(String name) {
-    return policy.labels() == null ? null : policy.labels().get(PREFIX + name);
+    Map<String, String> labels = requireNonNullElse(policy.labels(), Map.of());
+    String deflated = INERT.contains(name) ? labels.get(DEFLATED_PREFIX + name) : null;
+    return deflated == null ? labels.get(PREFIX + name) : Deflated.textOf(deflated);
   }
 
   private static long checked(String name, String value, long min, long max) {

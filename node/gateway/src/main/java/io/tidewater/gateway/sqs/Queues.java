@@ -116,7 +116,9 @@ final class Queues {
               Stream<String> present =
                   Stream.concat(
                           topology.map().policies().entrySet().stream()
-                              .filter(own -> new QueueSettings(own.getValue()).provesQueue())
+                              .filter(own ->
+                                  own.getKey().tenant() == null
+                                      && new QueueSettings(own.getValue()).provesQueue())
                               .map(Map.Entry::getKey),
                           stats.logTypes().stream()
                               .filter(type -> type.unfinished() > 0)
@@ -149,9 +151,34 @@ final class Queues {
   }
 
   static CompletableFuture<Response> purge(SqsCall call) {
-    return purgeOf(call.cluster().admin(), call.queue())
-        .start()
+    return requireKnown(call)
+        .thenCompose(_ -> purgeOf(call.cluster().admin(), call.queue()).start())
         .thenApply(_ -> SqsReplies.ok(SqsReplies.EMPTY));
+  }
+
+  /** Keeps the removal of a misspelt queue from passing for done. A deletion may be repeated. */
+  static CompletableFuture<Boolean> requireKnown(SqsCall call) {
+    String queue = call.queue();
+    return call.cluster()
+        .admin()
+        .cachedTopology()
+        .thenCompose(topology ->
+            KnownQueues.isOn(topology.map(), queue)
+                ? completedFuture(true)
+                : call.known().has(call, queue))
+        .thenCompose(exists ->
+            exists
+                ? completedFuture(true)
+                : StoredSettings.of(call, queue).thenApply(QueueSettings::isDeleted))
+        .thenApply(known -> {
+          if (!known) {
+            throw SqsError.queueDoesNotExist(
+                "the queue "
+                    + queue
+                    + " has no messages, and no creation or use of it is on record");
+          }
+          return true;
+        });
   }
 
   static BulkOperation purgeOf(AsyncAdmin admin, String queue) {

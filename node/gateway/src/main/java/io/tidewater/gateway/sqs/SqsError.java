@@ -53,6 +53,9 @@ final class SqsError extends RuntimeException {
   }
 
   static SqsError of(HttpError error) {
+    if (error.code().equals("too_many_policies")) {
+      return of(403, "OverLimit", error.message());
+    }
     return switch (error.status()) {
       case 400, 413 -> invalid(error.message());
       case 401 -> of(403, "InvalidClientTokenId", error.message());

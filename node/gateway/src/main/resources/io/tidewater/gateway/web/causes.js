@@ -16,6 +16,7 @@ export const CAUSES = {
   rate_limit: ['Rate limit', 'second', POLICY],
   concurrency_limit: ['Concurrency limit', 'second', POLICY],
   paused: ['Paused', 'second', POLICY],
+  tenant_limit: ['Tenant limit', 'second', POLICY],
   failing: ['Failing', 'bad', `Its jobs keep failing. ${MEND}`],
   hung: ['Hung handlers', 'bad', `Its running jobs do not come back. ${MEND} Workers that poll may also have died.`],
   slots_hung: ['Slots held by hung jobs', 'bad', "Other types' hung jobs hold its workers."],

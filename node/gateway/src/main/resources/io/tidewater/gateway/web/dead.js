@@ -1,7 +1,7 @@
 import { call } from './api.js';
 import { $, el, focusedKey, link, moveFocus, offerMore, redraw, row, typeName } from './dom.js';
 import { count, dateAndTime, plural } from './format.js';
-import { redriveOne, showJob } from './job.js';
+import { givenId, redriveOne, showJob } from './job.js';
 
 const PAGE = 8;
 const JOBS_MAX = 1000;
@@ -81,7 +81,7 @@ function draw(summary) {
       .map((job) =>
         row(
           job.key,
-          link(job.id, () => showJob(job)),
+          link(givenId(job), () => showJob(job)),
           typeName(job),
           el('span', { title: job.error ?? '' }, job.error ?? ''),
           job.attempts,

@@ -58,6 +58,17 @@ export function offerMore(button, hasMore) {
 
 export const focusedKey = (parent) => [...parent.children].find((child) => child.contains(focused()))?.key;
 
+const NOTICE_MS = 4000;
+let noticeTimer;
+
+/** Says for a moment that a change is in force. */
+export function announce(text) {
+  $('#done').textContent = text;
+  $('#done').showPopover();
+  clearTimeout(noticeTimer);
+  noticeTimer = setTimeout(() => $('#done').hidePopover(), NOTICE_MS);
+}
+
 export const pill = (text, tone) => el('span', { className: `pill ${tone}` }, text);
 
 export const link = (text, action) => el('button', { className: 'link', onclick: (event) => isAimed(event) && action() }, text);

@@ -4,8 +4,11 @@ import { count, dateAndTime } from './format.js';
 
 const PAYLOAD_CHARS_SHOWN = 20_000;
 const REFRESH_MS = 1_000;
+const PROMPT_MS = 300;
 const STATE_TONES = { completed: 'good', dead: 'bad', blocked: 'second', awaiting: 'second' };
+export const STATE_NOTES = { dispatched: 'about to be given to a worker, or in its first second of running' };
 const dialog = $('#job');
+let lookUps = 0;
 
 /** As its producer gave it. The cluster puts a hash and the order key before that. */
 export const givenId = ({ id, order_key }) => (order_key ? id.slice(`~01234567~${order_key}~`.length) : id);
@@ -89,6 +92,7 @@ export function showJob(job, onCancelled) {
   if (state === 'blocked') delete rest.next_attempt_at_ms;
   const fields = [
     ['state', pill(state, STATE_TONES[state] ?? 'accent')],
+    ...(STATE_NOTES[state] ? [['meaning', STATE_NOTES[state]]] : []),
     ...(behind ? [['waits behind', link(behind, () => lookUp(behind, job.queue))]] : []),
     ...(progress ? [['progress', followProgress(job)]] : []),
     ...(batch ? [['part of', link('its batch', () => showBatch(batch))]] : []),
@@ -112,9 +116,21 @@ export function showJob(job, onCancelled) {
 /** With a `key`, no later job that has the ID will do. */
 export function lookUp(id, queue, { orderKey, key, onCancelled } = {}) {
   const query = new URLSearchParams({ queue, ...(orderKey && { order_key: orderKey }) });
+  const ticket = ++lookUps;
+  // An answer that comes at once needs no word before it.
+  let isAwaited = false;
+  const slow = setTimeout(() => {
+    isAwaited = true;
+    show('Looking it up…');
+  }, PROMPT_MS);
+  const ifWanted = (action) => (answer) => {
+    clearTimeout(slow);
+    if (ticket === lookUps && (dialog.open || !isAwaited)) action(answer);
+  };
+  const hint = orderKey || key ? '' : 'If the job has an order key, give that too.';
   call('GET', targetOf('jobs', { id }, query)).then(
-    (job) => (key && job.key !== key ? show(`The ID ${givenId(job)} now stands for another job`) : showJob(job, onCancelled)),
-    ({ message }) => show(message),
+    ifWanted((job) => (key && job.key !== key ? show(`The ID ${givenId(job)} now stands for another job`) : showJob(job, onCancelled))),
+    ifWanted(({ message, status }) => show(message, { note: status === 404 ? hint : '' })),
   );
 }
 

@@ -3,7 +3,8 @@ import { call } from './api.js';
 import { causePill } from './causes.js';
 import { $, boldName, el, link, offerMore, pill, row } from './dom.js';
 import { clock, count, dateAndTime, duration, plural } from './format.js';
-import { givenId, lookUp } from './job.js';
+import { givenId, lookUp, STATE_NOTES } from './job.js';
+import { showTenantsOf } from './tenants.js';
 
 const PAGE = 20;
 const dialog = $('#listing');
@@ -16,7 +17,7 @@ function begin(title, headings) {
   dialog.querySelector('h2').textContent = title;
   dialog.querySelector('thead tr').replaceChildren(...headings.map((heading) => el('th', {}, heading)));
   dialog.querySelector('tbody').replaceChildren();
-  $('#listing-more').hidden = true;
+  for (const button of dialog.querySelectorAll('form [type=button]')) button.hidden = true;
   dialog.showModal();
   return ++opened;
 }
@@ -54,27 +55,40 @@ function open({ title, noun, path, field, query, headings, cellsOf }) {
   load();
 }
 
-export function showWaiting({ queue, type }, tenant) {
+/** With no type, those of the whole queue. */
+export function showWaiting({ queue, type }, tenant, failed = false) {
   open({
-    title: `Waiting jobs of ${type} in ${queue}${tenant ? `, for ${tenant}` : ''}`,
+    title: `${failed ? 'Failing' : 'Waiting'} jobs ${type ? `of ${type} ` : ''}in ${queue}${tenant ? `, for ${tenant}` : ''}`,
     noun: 'job',
     path: 'waiting',
     field: 'jobs',
-    query: { queue, type, ...(tenant && { tenant }) },
+    query: { queue, ...(type && { type }), ...(tenant && { tenant }), ...(failed && { failed }) },
     headings: ['Job', 'Order key', 'Tenant', 'Priority', 'State', 'Last error', 'Attempts', 'Due'],
     cellsOf: (job, drop) => [
       // The list may be old by now.
       link(givenId(job), () => lookUp(job.id, job.queue, { key: job.key, onCancelled: drop })),
       job.order_key ?? '',
-      job.tenant ? link(job.tenant, () => showWaiting({ queue, type }, job.tenant)) : '',
+      job.tenant ? link(job.tenant, () => showWaiting({ queue, type }, job.tenant, failed)) : '',
       job.priority,
       job.state === 'awaiting'
         ? `awaiting, ${count(job.progress.completed)} of ${job.progress.parts === null ? '?' : count(job.progress.parts)}`
-        : job.state,
+        : el('span', { title: STATE_NOTES[job.state] ?? '' }, job.state),
       job.error ?? '',
       job.attempts,
       dateAndTime(job.next_attempt_at_ms ?? job.due_at_ms),
     ],
+  });
+  Object.assign($('#listing-failed'), {
+    hidden: false,
+    textContent: failed ? 'Show all waiting' : 'Only failing',
+    onclick: () => showWaiting({ queue, type }, tenant, !failed),
+  });
+  Object.assign($('#listing-tenants'), {
+    hidden: !type,
+    onclick: () => {
+      dialog.close();
+      showTenantsOf({ queue, type });
+    },
   });
 }
 

@@ -6,6 +6,7 @@ import { duration } from './format.js';
 import { clusterIncidents, typeIncidents } from './incidents.js';
 import { chartPoints, followPast, forgetPast, past } from './past.js';
 import { showSummary } from './summary.js';
+import { followTenants } from './tenants.js';
 import { headlineOf, showTimeline } from './timeline.js';
 import { Trends } from './trends.js';
 import { doubtTypes, showTypes } from './types.js';
@@ -57,6 +58,7 @@ async function refresh() {
     showCluster(stats);
     if (!pressed) showTypes(stats.types, stats.missing_shards.length === 0 && !stats.counts_lag);
     if (!pressed) followDead(stats);
+    if (!pressed && stats.missing_shards.length === 0) followTenants();
     document.body.className = stats.missing_shards.length > 0 ? 'partial' : '';
   } catch ({ message }) {
     showStale(`This node gives no statistics: ${message}`);

@@ -249,6 +249,56 @@ paths:
             application/json:
               schema: {type: object, properties: {name: {type: string}, deleted: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tenants:
+    get:
+      operationId: topTenants
+      summary: The tenants with most jobs waiting, largest first
+      parameters:
+        - {name: queue, in: query, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}}
+        - {name: by, in: query, schema: {type: string, enum: [waiting, failing], default: waiting}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+      responses: &tenants
+        "200":
+          description: The tenants
+          content:
+            application/json:
+              schema: {type: object, required: [tenants], properties: {tenants: {type: array, items: {$ref: "#/components/schemas/Tenant"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenant-limits:
+    get:
+      operationId: listTenantLimits
+      summary: Every tenant that is paused or has a limit
+      parameters:
+        - {name: queue, in: query, schema: {type: string}}
+      responses: *tenants
+  /v1/tenants/{queue}/{tenant}:
+    parameters:
+      - {name: queue, in: path, required: true, schema: {type: string}}
+      - {name: tenant, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getTenant
+      summary: One tenant's pause and limits
+      responses: &tenant
+        "200":
+          description: What is in force
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Tenant"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putTenant
+      summary: Change the fields that are given. Null clears one
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Tenant"}
+      responses: *tenant
+    delete:
+      operationId: deleteTenant
+      summary: Lift its pause and limits. Its jobs stay
+      responses: *tenant
   /v1/schedules:
     get:
       operationId: listSchedules
@@ -322,7 +372,7 @@ paths:
     get:
       operationId: listWaiting
       summary: A page of the jobs that wait to run, delayed ones included
-      parameters: [*ofQueue, *ofType, *ofTenant, *ofBatch, *from, *to, *pageSize, *pageCursor]
+      parameters: [*ofQueue, *ofType, *ofTenant, *ofBatch, *from, *to, *pageSize, *pageCursor, {name: failed, in: query, description: Only those that have failed and wait for another attempt, schema: {type: boolean}}]
       responses: *page
   /v1/workers:
     get:
@@ -592,6 +642,7 @@ components:
               retried: {$ref: "#/components/schemas/Long"}
               skipped: {$ref: "#/components/schemas/Long"}
               dry_run: {type: boolean}
+              unknown_queue: {type: boolean, description: "A purge or deletion found nothing, and the queue has never had a job or a policy"}
               cursor: {type: string, description: Send the same request with this to go on}
   schemas:
     Long: &long {type: integer, format: int64}
@@ -800,6 +851,18 @@ components:
         name: {type: string, readOnly: true}
         rate_per_s: {type: number, nullable: true}
         concurrency: {type: integer, nullable: true}
+    Tenant:
+      type: object
+      additionalProperties: false
+      properties:
+        queue: {type: string, readOnly: true}
+        tenant: {type: string, readOnly: true}
+        paused: {type: boolean, nullable: true}
+        rate_per_s: {type: number, nullable: true}
+        concurrency: {type: integer, nullable: true}
+        waiting: {type: integer, format: int64, readOnly: true, description: Its jobs that are due. Only among the largest tenants}
+        failing: {type: integer, format: int64, readOnly: true, description: Its jobs that have failed and wait for another attempt}
+        estimated: {type: boolean, readOnly: true, description: Whether those two are estimates}
     Schedule:
       type: object
       additionalProperties: false
@@ -888,7 +951,7 @@ components:
         oldest_age_ms: *long
         age_unknown: {type: boolean, description: Present if blocked jobs may be older than oldest_age_ms}
         mean_run_us: *long
-        cause: &cause {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung, order_keys, workers_silent, unknown]}
+        cause: &cause {type: string, enum: [none, slow_handlers, workers_busy, no_workers, rate_limit, concurrency_limit, paused, failing, hung, on_trial, backed_off, slots_hung, order_keys, workers_silent, unknown, tenant_limit]}
         enqueued: *long
         completed: *long
         failed: *long

@@ -7,6 +7,9 @@ const PATIENCE_MS = 150_000;
 /** At the quota, each job that finishes makes room for a moment, so refusals come and go. */
 const REFUSAL_MS = 60_000;
 
+/** A type with no job left is called failing for so long after its last failure. */
+const FAILING_MS = 120_000;
+
 /** With more types behind, each goes by its queue. */
 const FORECASTS_MAX = 5000;
 
@@ -17,6 +20,7 @@ const HELD = new Set([
   'paused',
   'rate_limit',
   'concurrency_limit',
+  'tenant_limit',
   'failing',
   'hung',
   'slots_hung',
@@ -132,6 +136,7 @@ function followCounters(type, before, time, spanMs) {
   type.onlyFails = !type.completes && (type.cause === 'failing' || time - type.failedAt < TREND_MS);
   type.stuck = type.onlyFails && type.waiting + type.delayed > 0;
   // The cluster says so too, but only after many failures.
-  type.fails = type.dead + type.delayed > 0 && !type.completes && (before?.fails || gain('failed') > 0);
+  const isOver = type.waiting + type.delayed === 0 && time - type.failedAt > FAILING_MS;
+  type.fails = type.dead + type.delayed > 0 && !type.completes && !isOver && (before?.fails || gain('failed') > 0);
   if (type.fails && type.cause === 'none') type.cause = 'failing';
 }

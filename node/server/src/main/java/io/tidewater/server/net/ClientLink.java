@@ -137,6 +137,7 @@ final class ClientLink implements Link {
     return switch (request) {
       case ShardRequest.Lookup _,
           ShardRequest.FindBatch _,
+          ShardRequest.RankTenants _,
           ShardRequest.Cancel _,
           ShardRequest.Sweep _ ->
           true;

@@ -53,9 +53,11 @@ public final class Audit {
       case ShardRequest.Cancel cancel ->
           "cancel job " + cancel.id() + " in queue " + cancel.queue();
       case ControlRequest.ChangePolicy change ->
-          "change the policy of type %s in queue %s: clear %s, set %s"
+          "change the policy of %s in queue %s: clear %s, set %s"
               .formatted(
-                  change.name().type(),
+                  change.name().tenant() == null
+                      ? "type " + change.name().type()
+                      : "tenant " + change.name().tenant(),
                   change.name().queue(),
                   change.change().clear(),
                   change.change().set());

@@ -33,10 +33,7 @@ final class Rules {
       case ControlRequest.AnnounceWorker worker -> need(token, Right.WORK, worker.queue());
       case WorkerRequest.Lost lost -> need(token, Right.WORK, lost.queue());
       case WorkerRequest.Poll poll -> need(token, Right.WORK, poll.queue());
-      case WorkerRequest.ListWorkers list -> {
-        String queue = list.queue().isEmpty() ? Token.EVERY_QUEUE : list.queue();
-        yield token.seesJobsOf(queue) ? null : need(token, Right.READ, queue);
-      }
+      case WorkerRequest.ListWorkers list -> needToRead(token, list.queue());
       case ShardRequest.Lookup lookup ->
           token.queuesSeen().isEmpty()
               ? token + " has no admin right, nor an inspect right"
@@ -45,13 +42,15 @@ final class Rules {
                   .filter(Objects::nonNull)
                   .findFirst()
                   .orElse(null);
+      case ShardRequest.RankTenants rank -> needToRead(token, rank.query().queue());
       case ShardRequest.AwaitEnd wait -> needToSee(token, wait.queue());
       case ShardRequest.FindBatch find -> needToSee(token, find.batch().queue());
       case ShardRequest.CloseBatch close -> need(token, Right.PRODUCE, close.batch().queue());
       case ShardRequest.Cancel cancel -> need(token, Right.ADMIN, cancel.queue());
       case ShardRequest.Sweep sweep
           when sweep.operation() == Operation.LIST_DEAD
-              || sweep.operation() == Operation.LIST_WAITING ->
+              || sweep.operation() == Operation.LIST_WAITING
+              || sweep.operation() == Operation.LIST_FAILING ->
           needToSee(
               token,
               sweep.selection().queue().isEmpty() ? Token.EVERY_QUEUE : sweep.selection().queue());
@@ -83,6 +82,11 @@ final class Rules {
     return token.seesJobsOf(queue)
         ? null
         : need(token, Right.ADMIN, queue) + ", nor an inspect right";
+  }
+
+  private static @Nullable String needToRead(Token token, String queueOrAll) {
+    String queue = queueOrAll.isEmpty() ? Token.EVERY_QUEUE : queueOrAll;
+    return token.seesJobsOf(queue) ? null : need(token, Right.READ, queue);
   }
 
   private static @Nullable String needToSweep(Token token, String queue) {

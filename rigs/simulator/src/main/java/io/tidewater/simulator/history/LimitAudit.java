@@ -14,9 +14,11 @@ import java.util.function.Predicate;
  */
 public final class LimitAudit {
   private final History history;
+  private final TenantAudit tenants;
   private final Map<LeaseToken, JobStory> running = new LinkedHashMap<>();
 
-  public LimitAudit(History history) {
+  public LimitAudit(History history, TenantAudit tenants) {
+    this.tenants = tenants;
     this.history = history;
   }
 
@@ -27,16 +29,21 @@ public final class LimitAudit {
     run.startedAt = Math.min(run.startedAt, history.now());
     Kind kind = story.submission.kind;
     Integer own = kind.concurrency();
-    if (own == null && !kind.sharesLimit()) {
+    tenants.started(story);
+    boolean isCapped = tenants.isCapped(story.submission);
+    if (own == null && !kind.sharesLimit() && !isCapped) {
       return;
     }
     running.put(lease, story);
     String queue = story.submission.job.queue();
     if (own != null) {
-      require(own, queue, kind::equals);
+      require(own, queue, other -> other.kind == kind);
     }
     if (kind.sharesLimit()) {
-      require(Kind.SHARED_CONCURRENCY, queue, Kind::sharesLimit);
+      require(Kind.SHARED_CONCURRENCY, queue, other -> other.kind.sharesLimit());
+    }
+    if (isCapped) {
+      require(TenantAudit.CONCURRENCY, queue, tenants::isCapped);
     }
   }
 
@@ -44,13 +51,12 @@ public final class LimitAudit {
     running.remove(lease);
   }
 
-  private void require(int limit, String queue, Predicate<Kind> counts) {
+  private void require(int limit, String queue, Predicate<Submission> counts) {
     List<JobStory> jobs =
         running.entrySet().stream()
             .filter(each -> isOpen(each.getKey(), each.getValue()))
             .map(Map.Entry::getValue)
-            .filter(
-                job -> job.submission.job.queue().equals(queue) && counts.test(job.submission.kind))
+            .filter(job -> job.submission.job.queue().equals(queue) && counts.test(job.submission))
             .toList();
     Check.CONCURRENCY_WITHIN_LIMIT.require(
         jobs.size() <= limit, () -> "the limit is " + limit + ", but these run: " + jobs);

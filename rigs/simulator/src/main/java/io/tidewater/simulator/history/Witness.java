@@ -147,7 +147,7 @@ public final class Witness {
       case DELETE_DEAD -> named.forEach(story -> story.deletable = true);
       case REDRIVE ->
           named.forEach(story -> story.redrivableAt = Math.min(story.redrivableAt, history.now()));
-      case LIST_DEAD, EXPORT, EXPORT_FINISHED, LIST_WAITING, FORGET_IDS -> {}
+      case LIST_DEAD, EXPORT, EXPORT_FINISHED, LIST_WAITING, LIST_FAILING, FORGET_IDS -> {}
     }
   }
 

@@ -20,6 +20,7 @@ import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.History;
 import io.tidewater.simulator.history.Kind;
 import io.tidewater.simulator.history.LimitAudit;
+import io.tidewater.simulator.history.TenantAudit;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.ArrayList;
@@ -41,7 +42,9 @@ public final class Load {
   private final Scenario scenario;
   private final Console console;
   private final Mix mix;
+  private final TenantAudit tenants;
   private final LimitAudit limits;
+  private final List<TenantChanges> tenantChanges = new ArrayList<>();
   private final Scripts scripts;
   private final Workflows workflows;
   private final boolean stormy;
@@ -56,7 +59,8 @@ public final class Load {
     this.scenario = scenario;
     console = new Console(world, cluster);
     mix = new Mix(world, cluster.audits().history(), scenario);
-    limits = new LimitAudit(cluster.audits().history());
+    tenants = new TenantAudit(cluster.audits().history(), queues());
+    limits = new LimitAudit(cluster.audits().history(), tenants);
     scripts = new Scripts(world, cluster, scenario);
     workflows = new Workflows(world, cluster, scenario);
     stormy = scenario.weather().isStormy();
@@ -82,10 +86,20 @@ public final class Load {
               new TypeName(queue, TypeName.ANY),
               new PolicyChange(Workflows.policy(), List.of())));
     }
+    for (String queue : scenario.tenants() ? queues() : List.<String>of()) {
+      limit(queue, TenantAudit.CAPPED, Policy.EMPTY.withConcurrency(TenantAudit.CONCURRENCY));
+      limit(queue, TenantAudit.PACED, Policy.EMPTY.withRate((double) TenantAudit.RATE));
+    }
     console.call(change(Mix.UNSERVED, Kind.PERISHABLE, Kind.PERISHABLE.policy()));
     for (String queue : mix.minorQueues()) {
       Mix.MINOR_KINDS.forEach(kind -> console.call(change(queue, kind, kind.policy())));
     }
+  }
+
+  private void limit(String queue, String tenant, Policy policy) {
+    console.call(
+        new ControlRequest.ChangePolicy(
+            1, TypeName.ofTenant(queue, tenant), new PolicyChange(policy, List.of())));
   }
 
   public void start() {
@@ -115,6 +129,12 @@ public final class Load {
     addHost(client -> {
       operator = new Operator(world, cluster.audits().history(), client, mix, () -> active);
       operator.act();
+      // Those of this host's last life, if it has crashed, are gone with it.
+      tenantChanges.clear();
+      for (String queue : scenario.tenants() ? queues() : List.<String>of()) {
+        tenantChanges.add(new TenantChanges(world, client, tenants, queue, () -> active));
+        tenantChanges.getLast().changeLater();
+      }
     });
     world.afterMillis(
         world.random().nextLong(scenario.loadMillis() * 3 / 2),
@@ -145,7 +165,10 @@ public final class Load {
   }
 
   public boolean isQuiet() {
-    return cluster.audits().history().unanswered() == 0 && operator().isIdle() && scripts.isQuiet();
+    return cluster.audits().history().unanswered() == 0
+        && operator().isIdle()
+        && scripts.isQuiet()
+        && tenantChanges.stream().allMatch(TenantChanges::isOver);
   }
 
   /** Runs the world until the schedule is gone. */

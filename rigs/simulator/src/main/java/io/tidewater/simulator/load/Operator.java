@@ -5,6 +5,7 @@ import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.WorkerView;
 import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.History;
@@ -54,6 +55,7 @@ final class Operator {
       case 2, 3, 4 -> listPoison();
       case 5, 6 -> cancel();
       case 7 -> listWaiting();
+      case 8 -> rankTenants();
       default -> lookUp();
     }
   }
@@ -108,6 +110,21 @@ final class Operator {
                       .allMatch(view ->
                           view.job().type().equals(kind.name()) && WAITING.contains(view.state())),
               () -> "not all wait: " + page);
+          pause();
+        });
+  }
+
+  private void rankTenants() {
+    var query = new TenantQuery(Mix.STREAMED, "", 3, world.chance(0.3));
+    client.when(
+        client.core().topTenants(query),
+        top -> {
+          Check.STATS_EXACT.require(
+              top == null
+                  || top.stream()
+                      .allMatch(tenant ->
+                          tenant.queue().equals(Mix.STREAMED) && query.sizeOf(tenant) > 0),
+              () -> "not all have such jobs: " + top);
           pause();
         });
   }

@@ -127,6 +127,12 @@ public record JobRef(
     return is(Status.Kind.LEASED);
   }
 
+  /** Whether it waits for another attempt, having been charged one. */
+  public boolean isFailing() {
+    Waiting waiting = status == null ? null : state().asWaiting();
+    return waiting != null && waiting.past().attempts() > 0;
+  }
+
   public boolean isDead() {
     return is(Status.Kind.DEAD);
   }

@@ -57,6 +57,10 @@ final class SlotTable {
       return Columns.search(rows(), row -> cells.get(LAST_KEY, row), key);
     }
 
+    long lastKeyOf(int row) {
+      return cells.get(LAST_KEY, row);
+    }
+
     int startOf(int row) {
       return row == 0 ? start : (int) cells.get(END, row - 1);
     }
@@ -159,6 +163,17 @@ final class SlotTable {
   /** Plain slots come first, so that a lane's are found without passing over its others. */
   static long placeOf(boolean plain, int lane, long distance) {
     return (plain ? 0 : NOT_PLAIN) | (long) lane << DISTANCE_BITS | distance;
+  }
+
+  /** Whether a full row may have slots of these lanes. */
+  boolean mayHaveAnyOf(RoaringBitmap lanes, int row) {
+    long from = row == 0 ? 0 : fullRows.lastKeyOf(row - 1);
+    long to = fullRows.lastKeyOf(row);
+    return (from < NOT_PLAIN && to >= NOT_PLAIN) || lanes.intersects(laneOf(from), laneOf(to) + 1);
+  }
+
+  private static long laneOf(long place) {
+    return (place & ~NOT_PLAIN) >>> DISTANCE_BITS;
   }
 
   long placeAt(SlotRow row, int index) {

@@ -163,6 +163,10 @@ public final class SlotTables {
     return lane -> new TenantWalk(this, now, lane, start);
   }
 
+  List<SlotTable> tables() {
+    return tables;
+  }
+
   /** To be called between checkpoints. */
   public Step nextStep() {
     return new Step();

@@ -113,6 +113,14 @@ final class TenantTable {
       bits.accumulateAndGet(member / Long.SIZE, 1L << member, (all, one) -> all | one);
     }
 
+    /** Marks the members from one to below another. */
+    void set(int from, int to) {
+      for (int at = from; at < to; at += Long.SIZE - at % Long.SIZE) {
+        long upTo = to / Long.SIZE > at / Long.SIZE ? -1L : ~(-1L << to);
+        bits.accumulateAndGet(at / Long.SIZE, upTo & (-1L << at), (all, some) -> all | some);
+      }
+    }
+
     void clear(int member) {
       bits.accumulateAndGet(member / Long.SIZE, 1L << member, (all, one) -> all & ~one);
     }

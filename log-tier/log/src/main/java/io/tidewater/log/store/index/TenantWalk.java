@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,10 @@ public final class TenantWalk {
    * @param from no job with a lower number waits
    * @param untenantedFrom likewise, of the jobs with no tenant
    * @param below jobs from this number on may still be hot
+   * @param isApart whether a tenant's jobs wait in another lane. It is asked in the background
    */
-  public record Start(long after, long from, long untenantedFrom, long below) {}
+  public record Start(
+      long after, long from, long untenantedFrom, long below, LongPredicate isApart) {}
 
   /** Keeps a job out of later walks, while it is set. */
   public static final class Mark {
@@ -63,8 +66,9 @@ public final class TenantWalk {
    *
    * @param isWhole whether it went all the way round
    * @param untenantedNext the jobs with no tenant that it did not give lie from here on
+   * @param apart the tenants that it met whose jobs wait in other lanes. It has marked all of those
    */
-  public record Lap(List<Line> lines, boolean isWhole, long untenantedNext) {}
+  public record Lap(List<Line> lines, boolean isWhole, long untenantedNext, List<Long> apart) {}
 
   private record Chosen(long sequence, Mark mark) {}
 
@@ -195,6 +199,7 @@ public final class TenantWalk {
   private final List<Taker> takers = new ArrayList<>();
   private final LongArrayList ranks = new LongArrayList();
   private final List<Found> untenanted = new ArrayList<>();
+  private final List<Long> apart = new ArrayList<>();
   private long untenantedNext;
   private int passed;
 
@@ -228,7 +233,7 @@ public final class TenantWalk {
       }
       deep = deep.stream().filter(taker -> taker.hasMore).toList();
     }
-    return new Lap(lines(), isWhole, untenantedNext);
+    return new Lap(lines(), isWhole, untenantedNext, apart);
   }
 
   /** Returns whether it came to the end of this range of tenants. */
@@ -263,7 +268,11 @@ public final class TenantWalk {
     if (takers.size() == count || passed >= PASSED_MAX) {
       return false;
     }
-    if (taker.take(1) > 0) {
+    if (start.isApart().test(taker.tenant)) {
+      taker.runs.forEach(run -> run.in.marks.set(run.next, run.end));
+      passed += taker.runs.size();
+      apart.add(taker.tenant);
+    } else if (taker.take(1) > 0) {
       takers.add(taker);
     }
     return true;
