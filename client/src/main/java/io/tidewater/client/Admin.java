@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.Caller;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.JobKey;
@@ -33,8 +34,17 @@ public final class Admin {
   private final AsyncAdmin async;
 
   Admin(Engine engine) {
+    this(engine, new AsyncAdmin(engine));
+  }
+
+  private Admin(Engine engine, AsyncAdmin async) {
     this.engine = engine;
-    async = new AsyncAdmin(engine);
+    this.async = async;
+  }
+
+  /** Its calls leave no audit lines of their own. */
+  Admin forSteps() {
+    return new Admin(engine, async.onBehalfOf(Caller.OF_STEPS));
   }
 
   public AsyncAdmin async() {

@@ -26,6 +26,7 @@ import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.WorkerView;
+import io.tidewater.protocol.access.Actions;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlReply.Done;
@@ -106,8 +107,11 @@ public final class AsyncAdmin {
   public CompletableFuture<Optional<JobView>> cancel(
       @Nullable String queue, String id, @Nullable JobKey key) {
     Objects.requireNonNull(id, "id");
-    return engine.call(
-        core -> core.cancel(queue, id, key, caller).thenApply(job -> job.map(Compression::expand)));
+    CompletableFuture<Optional<JobView>> cancelled =
+        engine.call(core ->
+            core.cancel(queue, id, key, caller).thenApply(job -> job.map(Compression::expand)));
+    return new Auditing(engine, caller)
+        .after(Actions.ofCancel(queue, id), cancelled, job -> job.isPresent() ? 1 : 0);
   }
 
   public CompletableFuture<JobPage> listDead(
@@ -133,7 +137,12 @@ public final class AsyncAdmin {
       int limit,
       @Nullable String cursor) {
     Sweep sweep = new Sweep(operation, selection, dryRun, caller);
-    return engine.call(core -> core.sweep(sweep, limit, cursor).thenApply(AsyncAdmin::expand));
+    CompletableFuture<JobPage> page =
+        engine.call(core -> core.sweep(sweep, limit, cursor).thenApply(AsyncAdmin::expand));
+    return operation.lists() || dryRun
+        ? page
+        : new Auditing(engine, caller)
+            .after(Actions.of(operation, selection), page, JobPage::count);
   }
 
   public CompletableFuture<Instant> bound(String queue) {
@@ -360,7 +369,10 @@ public final class AsyncAdmin {
 
   private <R extends ControlReply> CompletableFuture<R> edit(
       Class<R> replyType, LongFunction<ControlRequest> request) {
-    return engine.call(core -> core.control(request, caller).thenApply(replyType::cast));
+    CompletableFuture<R> edited =
+        engine.call(core -> core.control(request, caller).thenApply(replyType::cast));
+    String action = Actions.ofEdit(request.apply(0));
+    return action == null ? edited : new Auditing(engine, caller).after(action, edited, reply -> 1);
   }
 
   private static JobPage expand(JobPage page) {

@@ -1,12 +1,18 @@
 package io.tidewater.client;
 
+import static io.tidewater.protocol.access.FinishedOperation.DONE;
+import static io.tidewater.protocol.access.FinishedOperation.DRY_RUN;
+
+import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.client.core.Import;
 import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Text;
+import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -75,12 +82,14 @@ public final class Backups {
   private final Engine engine;
   private final Admin admin;
   private final Consumer<String> differences;
+  private final Auditing auditing;
 
   Backups(Engine engine, Admin admin) {
-    this(engine, admin, setting -> {});
+    this(engine, admin.forSteps(), setting -> {}, Caller.PATIENT);
   }
 
-  private Backups(Engine engine, Admin admin, Consumer<String> differences) {
+  private Backups(Engine engine, Admin admin, Consumer<String> differences, Caller caller) {
+    auditing = new Auditing(engine, caller);
     this.engine = engine;
     this.admin = admin;
     this.differences = differences;
@@ -88,7 +97,13 @@ public final class Backups {
 
   /** Has merges name each of the backup's settings that the cluster lacks, or has otherwise. */
   public Backups onDifference(Consumer<String> listener) {
-    return new Backups(engine, admin, Objects.requireNonNull(listener, "listener"));
+    return new Backups(
+        engine, admin, Objects.requireNonNull(listener, "listener"), auditing.caller());
+  }
+
+  /** For Tidewater's own gateway, which writes the audit line itself. */
+  public Backups onBehalfOf(Caller caller) {
+    return new Backups(engine, admin, differences, caller);
   }
 
   /**
@@ -129,6 +144,12 @@ public final class Backups {
   }
 
   private Summary write(OutputStream out, Path scratch, LongConsumer progress) throws IOException {
+    var jobs = new AtomicLong();
+    return auditing.run(
+        "back up", DONE, () -> export(out, scratch, progress.andThen(jobs::set)), jobs::get);
+  }
+
+  private Summary export(OutputStream out, Path scratch, LongConsumer progress) throws IOException {
     ClusterMap map = presentMap();
     BackupFile.writeStart(
         out,
@@ -171,7 +192,10 @@ public final class Backups {
    */
   public long restore(Path file, boolean merge, LongConsumer progress) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      onDifference(setting -> {}).check(in, merge);
+      onDifference(setting -> {}).loadOf(in, merge).check();
+    } catch (IOException | RuntimeException e) {
+      auditing.report(actionOf(merge), DONE, 0, e).join();
+      throw e;
     }
     try (InputStream in = Files.newInputStream(file)) {
       return restore(in, merge, progress);
@@ -180,7 +204,13 @@ public final class Backups {
 
   /** Throws as a restore of this backup would, but changes nothing. Returns its number of jobs. */
   public long check(InputStream in, boolean merge) throws IOException {
-    return loadOf(in, merge).check();
+    var jobs = new AtomicLong();
+    return auditing.run(
+        actionOf(merge), DRY_RUN, () -> jobs.addAndGet(loadOf(in, merge).check()), jobs::get);
+  }
+
+  private static String actionOf(boolean merge) {
+    return merge ? "merge a backup" : "restore a backup";
   }
 
   /**
@@ -188,7 +218,9 @@ public final class Backups {
    * the jobs that come before any damage stay in the cluster.
    */
   public long restore(InputStream in, boolean merge, LongConsumer progress) throws IOException {
-    return loadOf(in, merge).run(progress);
+    var jobs = new AtomicLong();
+    return auditing.run(
+        actionOf(merge), DONE, () -> loadOf(in, merge).run(progress.andThen(jobs::set)), jobs::get);
   }
 
   /**
@@ -198,7 +230,12 @@ public final class Backups {
   public boolean abandonRestore() {
     boolean wasClosed = ClosedForRestore.backupOf(presentMap()) != null;
     // Also if it seems open, as an earlier call's edit may not yet be in force.
-    admin.deletePolicy(ClosedForRestore.POLICY.queue(), ClosedForRestore.POLICY.type());
+    TypeName name = ClosedForRestore.POLICY;
+    engine.await(() ->
+        auditing.after(
+            "abandon a restore",
+            admin.async().changePolicy(name.queue(), name.type(), PolicyChange.DELETE),
+            opened -> wasClosed ? 1 : 0));
     return wasClosed;
   }
 

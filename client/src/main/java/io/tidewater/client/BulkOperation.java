@@ -5,6 +5,8 @@ import io.tidewater.client.core.Sweep;
 import io.tidewater.client.core.SweepRun;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.access.Actions;
+import io.tidewater.protocol.access.FinishedOperation;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,6 +39,7 @@ public final class BulkOperation {
   private volatile @Nullable String cursor;
   private volatile boolean stopping;
   private @Nullable SweepRun resting;
+  private boolean hasEnded;
 
   BulkOperation(Engine engine, Operation operation, Selection selection, Caller caller) {
     this.caller = caller;
@@ -129,7 +132,7 @@ public final class BulkOperation {
 
   private void step(SweepRun sweep) {
     resting = null;
-    if (result.isDone()) {
+    if (hasEnded || result.isDone()) {
       return;
     }
     double rate = dryRun ? Double.POSITIVE_INFINITY : ratePerSecond;
@@ -158,14 +161,24 @@ public final class BulkOperation {
   private void end(SweepRun sweep) {
     Throwable failure = sweep.failureIfStopped();
     if (failure == null) {
-      result.complete(count());
+      var unused = report(null).thenRun(() -> result.complete(count()));
     } else {
       fail(failure);
     }
   }
 
   private void fail(Throwable thrown) {
-    result.completeExceptionally(partial(TidewaterException.translate(thrown)));
+    Throwable failure = partial(TidewaterException.translate(thrown));
+    var unused = report(failure).thenRun(() -> result.completeExceptionally(failure));
+  }
+
+  private CompletableFuture<?> report(@Nullable Throwable failure) {
+    resting = null;
+    hasEnded = true;
+    String success =
+        dryRun ? FinishedOperation.DRY_RUN : cursor == null ? FinishedOperation.DONE : "stopped";
+    return new Auditing(engine, caller)
+        .report(Actions.of(operation, selection), success, count(), failure);
   }
 
   private Throwable partial(Throwable thrown) {

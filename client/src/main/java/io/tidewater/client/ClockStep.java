@@ -26,7 +26,7 @@ final class ClockStep {
   /** If the step's fate is unknown the cluster stays closed, until another call. */
   static void take(Engine engine, Admin admin) {
     ClusterStats stats = admin.stats(true);
-    var closure = new Closure(admin);
+    var closure = new Closure(admin.forSteps());
     boolean isLeftClosed =
         NAME.equals(ClosedForRestore.backupOf(engine.await(admin.async()::topology).map()));
     if (!isLeftClosed) {

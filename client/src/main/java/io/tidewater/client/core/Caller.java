@@ -1,5 +1,7 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.access.FinishedOperation;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,20 @@ import org.jspecify.annotations.Nullable;
 public interface Caller {
   Caller PATIENT = () -> true;
 
+  /** Likewise, for a step that is no operation of its own, and so leaves no audit line. */
+  Caller OF_STEPS =
+      new Caller() {
+        @Override
+        public boolean waits() {
+          return true;
+        }
+
+        @Override
+        public Consumer<FinishedOperation> auditor() {
+          return step -> {};
+        }
+      };
+
   /** Asked before each try, on the client's thread. Once false, it stays so. */
   boolean waits();
 
@@ -16,6 +32,11 @@ public interface Caller {
    * The name under which it would repeat its one sweep elsewhere, if any. Always the same object.
    */
   default @Nullable CallName name() {
+    return null;
+  }
+
+  /** What takes its finished operations, if it writes its own audit line. Else a node does. */
+  default @Nullable Consumer<FinishedOperation> auditor() {
     return null;
   }
 }

@@ -14,6 +14,7 @@ import io.tidewater.protocol.TenantCount;
 import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.WorkerView;
+import io.tidewater.protocol.access.FinishedOperation;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -373,6 +374,10 @@ public final class ClientCore {
   public CompletableFuture<ControlReply> control(
       LongFunction<ControlRequest> request, Caller caller) {
     return controlCalls.ask(request, caller);
+  }
+
+  public CompletableFuture<?> report(FinishedOperation finished, Caller caller) {
+    return controlCalls.report(finished, caller);
   }
 
   /** The cached map, once there is one. Fails as soon as every seed has. */

@@ -2,6 +2,7 @@ package io.tidewater.client.core;
 
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.access.FinishedOperation;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -82,6 +83,17 @@ final class ControlCalls implements Part {
     inFlight.add(pending);
     waiting.add(pending);
     return pending.result;
+  }
+
+  /** Has some node write its audit line. */
+  CompletableFuture<?> report(FinishedOperation finished, Caller caller) {
+    return ask(
+        id -> {
+          ControlRequest.FetchMap fetch = cluster.mapRequest(id, 0);
+          return new ControlRequest.FetchMap(
+              id, fetch.knownVersion(), 0, fetch.view(), null, finished);
+        },
+        caller);
   }
 
   /** The map as some node has it now, or this client's if that is later. */

@@ -22,7 +22,7 @@ final class LogBuffer extends OutputStream {
   static final int BYTES_MAX = 4 << 20;
 
   private static final Duration PATIENCE_AT_EXIT = Duration.ofSeconds(1);
-  private static final Pattern AUDIT = Pattern.compile("\\S+ INFO audit - ");
+  private static final Pattern AUDIT = Pattern.compile("\\S+ INFO (audit|asked) - ");
 
   private final PrintStream target;
   private final LogLines counts;

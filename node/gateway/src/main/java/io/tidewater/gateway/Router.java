@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.gateway.api.Call;
 import io.tidewater.gateway.api.Endpoint;
+import io.tidewater.gateway.cluster.Audited;
 import io.tidewater.gateway.cluster.Clusters;
 import io.tidewater.gateway.cluster.Failures;
 import io.tidewater.gateway.http.HttpError;
@@ -135,12 +136,12 @@ final class Router implements Route.Picker {
           if (endpoint.isAboutSettings()) {
             clusters.refuseIfCutOff();
           }
-          if (endpoint.isOperatorsChange()) {
-            request.audit(token, endpoint.method() + " " + head.uri());
-          }
-          return endpoint
-              .handler()
-              .answer(new Call(request, clusters.of(token, request), names, parameters));
+          var call = new Call(request, clusters.of(token, request), names, parameters);
+          return endpoint.isOperatorsChange()
+              ? Audited.answer(
+                  request.beginAudit(token, endpoint.method() + " " + head.uri()),
+                  () -> endpoint.handler().answer(call))
+              : endpoint.handler().answer(call);
         });
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.tidewater.cli.LocalCluster;
 import io.tidewater.client.Tidewater;
@@ -337,8 +338,52 @@ class TokensTest {
         .containsPattern("token dev at \\S+ asks to purge .* queue audited, tenant acme")
         .containsPattern(
             "token dev at \\S+ asks to change the policy of type t in queue audited.*concurrency=7")
-        .containsPattern("token dev at \\S+ sends POST /v1/purge")
-        .doesNotContain("queue refused", cluster.access().token());
+        .containsPattern(
+            "audit - token dev at \\S+ outcome=done count=0 action=POST /v1/purge: purge")
+        .containsPattern(
+            "audit - token \\S+ at \\S+ outcome=forbidden count=0 action=POST /v1/purge")
+        .doesNotContainPattern("asks to .*queue refused")
+        .doesNotContain(cluster.access().token());
+  }
+
+  @Test
+  void eachOperationLeavesOneAuditLineWhateverItsInterface(@TempDir Path folder) throws Exception {
+    Api admin = as(cluster.access().token());
+    admin.enqueue("counted", "a", 2_500);
+    admin.enqueue("counted", "b", 3);
+    admin.post("/v1/purge", "{'queue':'counted','type':'b','dry_run':true}").ok();
+    try (Tidewater client =
+            Tidewater.builder(cluster.addresses())
+                .token(cluster.access().token())
+                .tls(tls)
+                .connect();
+        Tidewater worker =
+            Tidewater.builder(cluster.addresses()).token(WORKER).tls(tls).connect()) {
+      Selection selection = new Selection("counted", "a", 0, Long.MAX_VALUE, List.of());
+      assertThatThrownBy(() -> worker.admin().purge(selection).run()).hasMessageContaining("right");
+      client.admin().purge(selection).run();
+      client.admin().deletePolicy("counted", "a");
+      client.admin().cancel("counted", "none");
+      client.admin().backups().write(folder.resolve("backup"), _ -> {});
+    }
+
+    Api.eventually(() -> {
+      List<String> lines =
+          assertDoesNotThrow(() -> Files.readAllLines(cluster.logOf(1))).stream()
+              .filter(line -> line.contains(" audit - "))
+              .toList();
+      assertThat(lines).filteredOn(line -> line.endsWith("action=back up")).hasSize(1);
+      assertThat(
+              lines.stream()
+                  .filter(line -> line.contains("queue counted"))
+                  .map(line -> line.replaceAll(".* outcome=(.*) action=(\\w+).*", "$2 $1")))
+          .containsExactly(
+              "POST dry_run count=3",
+              "purge forbidden count=0",
+              "purge done count=2500",
+              "change done count=1",
+              "cancel done count=0");
+    });
   }
 
   @Test
@@ -351,7 +396,8 @@ class TokensTest {
       String cursor = admin.step(Operation.PURGE, queue, true, 10, "").join().cursor();
       assertThat(admin.bulk(Operation.PURGE, queue).from(cursor).run()).isEqualTo(2_490);
     }
-    assertThat(Files.readString(cluster.logOf(1))).containsOnlyOnce("of queue resumed");
+    assertThat(Files.readString(cluster.logOf(1)))
+        .containsOnlyOnce(": every type of queue resumed");
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.access.FinishedOperation;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
@@ -42,6 +43,7 @@ public sealed interface ControlRequest extends Request {
    *     moves no queue is held until the request is about a second old
    * @param view that of the known version, as in {@link ControlReply.MapUpdate}
    * @param padding makes the request a test of the way, and is ignored
+   * @param finished for the audit log, as every node answers this request from any token
    */
   @Tag(50)
   @SuppressWarnings("ArrayRecordComponent") // Nothing compares the padding.
@@ -50,8 +52,18 @@ public sealed interface ControlRequest extends Request {
       long knownVersion,
       long waitMillis,
       @Extension(value = 4611, advisory = true) @Nullable Long view,
-      @Extension(value = 5551, advisory = true) byte @Nullable [] padding)
+      @Extension(value = 5551, advisory = true) byte @Nullable [] padding,
+      @Extension(value = 6052, advisory = true) @Nullable FinishedOperation finished)
       implements ControlRequest {
+    public FetchMap(
+        long requestId,
+        long knownVersion,
+        long waitMillis,
+        @Nullable Long view,
+        byte @Nullable [] padding) {
+      this(requestId, knownVersion, waitMillis, view, padding, null);
+    }
+
     public FetchMap(long requestId, long knownVersion, long waitMillis) {
       this(requestId, knownVersion, waitMillis, null);
     }

@@ -2,7 +2,10 @@ package io.tidewater.gateway.api;
 
 import io.tidewater.client.Backups;
 import io.tidewater.client.TidewaterException;
+import io.tidewater.gateway.cluster.Audited;
 import io.tidewater.gateway.cluster.Failures;
+import io.tidewater.gateway.cluster.UntilHangUp;
+import io.tidewater.gateway.http.AuditLine;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.protocol.ClosedForRestore;
@@ -24,8 +27,12 @@ final class BackupApi {
   private final Semaphore turn = new Semaphore(1);
 
   CompletableFuture<Response> backUp(Call call) {
+    AuditLine line = call.request().beginAudit(call.cluster().token(), "GET /v1/backup");
+    return Audited.answer(line, () -> backUp(call, line));
+  }
+
+  private CompletableFuture<Response> backUp(Call call, AuditLine line) {
     checkRights(call);
-    call.request().audit(call.cluster().token(), "GET /v1/backup");
     // Once the reply has begun it can no longer say that the cluster does not answer.
     return call.cluster()
         .admin()
@@ -35,7 +42,7 @@ final class BackupApi {
             throw new HttpError(503, ClosedForRestore.CODE, ClosedForRestore.REASON);
           }
           takeTurn();
-          Response.LongBody body = out -> write(backupsOf(call), out);
+          Response.LongBody body = out -> write(backupsOf(call), out, line);
           return new Response(200, "application/octet-stream", Map.of(), body, turn::release);
         });
   }
@@ -58,13 +65,14 @@ final class BackupApi {
             wasClosed -> Response.json(out -> out.writeBooleanProperty("abandoned", wasClosed)));
   }
 
-  private void write(Backups backups, OutputStream out) throws IOException {
+  private void write(Backups backups, OutputStream out, AuditLine line) throws IOException {
     try {
       List<String> flaws = backups.write(out, _ -> {}).flaws();
       if (!flaws.isEmpty()) {
         throw new IOException(String.join("; ", flaws));
       }
     } finally {
+      line.write(null);
       turn.release();
     }
   }
@@ -119,6 +127,6 @@ final class BackupApi {
   }
 
   private static Backups backupsOf(Call call) {
-    return call.cluster().client().admin().backups();
+    return call.cluster().client().admin().backups().onBehalfOf(new UntilHangUp(call.request()));
   }
 }

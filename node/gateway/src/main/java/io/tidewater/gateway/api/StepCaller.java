@@ -4,6 +4,8 @@ import io.tidewater.client.core.CallName;
 import io.tidewater.client.core.Caller;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Request;
+import io.tidewater.protocol.access.FinishedOperation;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,11 @@ record StepCaller(Request request, CallName name) implements Caller {
             Long.parseUnsignedLong(parts.group(1), 16),
             Integer.parseInt(parts.group(2)),
             Integer.parseInt(parts.group(3))));
+  }
+
+  @Override
+  public Consumer<FinishedOperation> auditor() {
+    return request.auditor();
   }
 
   @Override

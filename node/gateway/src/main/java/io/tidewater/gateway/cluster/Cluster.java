@@ -85,7 +85,7 @@ public record Cluster(
    * stops it.
    */
   public AsyncAdmin adminUntilHangUp(Request request) {
-    return client.admin().async().onBehalfOf(() -> !request.isAbandoned());
+    return client.admin().async().onBehalfOf(new UntilHangUp(request));
   }
 
   public Leases leases() {

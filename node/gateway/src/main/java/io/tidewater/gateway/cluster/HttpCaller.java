@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.client.core.CallName;
 import io.tidewater.client.core.Caller;
 import io.tidewater.gateway.http.Request;
+import io.tidewater.protocol.access.FinishedOperation;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,11 @@ final class HttpCaller implements Caller {
   @Override
   public boolean waits() {
     return request.isAwaited();
+  }
+
+  @Override
+  public Consumer<FinishedOperation> auditor() {
+    return request.auditor();
   }
 
   /** An AWS SDK names each call, and numbers its tries. */

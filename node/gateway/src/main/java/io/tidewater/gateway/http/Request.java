@@ -5,7 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.gateway.json.JsonInput;
-import io.tidewater.protocol.Text;
+import io.tidewater.protocol.access.FinishedOperation;
 import io.tidewater.protocol.access.Token;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,15 +17,14 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A request with its whole body. */
 public final class Request {
-  private static final Logger AUDIT = LoggerFactory.getLogger("io.tidewater.audit");
+
   private static final byte[] NO_BODY = {};
 
   private final HttpRequest head;
@@ -41,6 +40,7 @@ public final class Request {
   private long overheadBytes;
   private @Nullable Upload upload;
   private @Nullable Spool spool;
+  private volatile @Nullable AuditLine auditLine;
 
   Request(
       HttpRequest head,
@@ -65,12 +65,17 @@ public final class Request {
     return head.headers().get(name);
   }
 
-  /**
-   * The node's own record of the action has only the gateway's address, so this adds the caller's.
-   */
-  public void audit(@Nullable Token token, String action) {
-    AUDIT.info(
-        "{} at {} sends {}", token == null ? "a client" : token, from, Text.printable(action));
+  /** Makes it an operator's request, whose line the caller must write. */
+  public AuditLine beginAudit(@Nullable Token token, String action) {
+    AuditLine line = new AuditLine(token, from, action);
+    auditLine = line;
+    return line;
+  }
+
+  /** Takes the operations that are done for it. Those of other requests are not logged. */
+  public Consumer<FinishedOperation> auditor() {
+    AuditLine line = auditLine;
+    return line != null ? line : _ -> {};
   }
 
   /** Says that the caller has a valid token, so that its connection is a stranger's no more. */

@@ -3,6 +3,7 @@ package io.tidewater.gateway.sqs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.AsyncAdmin;
+import io.tidewater.client.core.Caller;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.TypeName;
@@ -66,7 +67,10 @@ public final class KnownQueues {
       return;
     }
     var _ =
-        mark(call.cluster().client().admin().async(), queue, call.nowMillis())
+        mark(
+                call.cluster().client().admin().async().onBehalfOf(Caller.OF_STEPS),
+                queue,
+                call.nowMillis())
             .exceptionally(_ -> false)
             .thenAccept(done -> {
               Executor beforeNextTry = done ? Runnable::run : AFTER_A_PAUSE;

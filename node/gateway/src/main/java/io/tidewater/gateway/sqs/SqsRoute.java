@@ -2,6 +2,7 @@ package io.tidewater.gateway.sqs;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.tidewater.gateway.cluster.Audited;
 import io.tidewater.gateway.cluster.Clusters;
 import io.tidewater.gateway.cluster.Failures;
 import io.tidewater.gateway.http.Request;
@@ -86,9 +87,12 @@ public final class SqsRoute implements Route {
             request.json(SqsInput::read),
             clusters::nowMillis,
             known);
-    if (OPERATORS_CHANGES.contains(action)) {
-      request.audit(token, "the SQS action " + action);
-    }
+    return OPERATORS_CHANGES.contains(action)
+        ? Audited.answer(request.beginAudit(token, "SQS " + action), () -> answer(call))
+        : answer(call);
+  }
+
+  private CompletableFuture<Response> answer(SqsCall call) {
     return switch (action) {
       case "SendMessage" -> call.single(Sending::send);
       case "SendMessageBatch" -> call.batch(Sending::send);

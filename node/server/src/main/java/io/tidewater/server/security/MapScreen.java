@@ -38,7 +38,8 @@ final class MapScreen {
   ControlRequest.FetchMap anewIfOfAnotherView(ControlRequest.FetchMap request) {
     return request.view() == null || request.view() == view
         ? request
-        : new ControlRequest.FetchMap(request.requestId(), 0, request.waitMillis());
+        : new ControlRequest.FetchMap(
+            request.requestId(), 0, request.waitMillis(), null, null, request.finished());
   }
 
   ControlReply.MapUpdate screen(ControlReply.MapUpdate update) {
