@@ -131,6 +131,9 @@ final class OwedFetches implements Debt.Holders {
       leader = group.leader();
       shunned = leader == platform.self() ? shunned : leader;
     }
+    if (awaited.isEmpty()) {
+      return;
+    }
     List<Long> overdue =
         awaited.entrySet().stream()
             .filter(each -> stopped || store.nowMillis() >= each.getValue().giveUpAtMillis)

@@ -65,16 +65,19 @@ public final class SystemClock implements Clock {
     }
   }
 
+  /** Its lambda captures nothing. Making one for each reading was a third of a cold node's cost. */
   private static long steadyNanos() {
-    return HAS_RAW_CLOCK ? nanosOf(CLOCK_MONOTONIC_RAW) : System.nanoTime();
+    return HAS_RAW_CLOCK ? Linux.call(() -> read(CLOCK_MONOTONIC_RAW)) : System.nanoTime();
   }
 
   /** Negative if the kernel has no such clock. */
   private static long nanosOf(int clock) {
-    return Linux.call(() -> {
-      Timespec time = TIMESPEC.get();
-      int status = (int) CLOCK_GETTIME.invokeExact(clock, time.segment);
-      return status == 0 ? time.fields[0] * 1_000_000_000 + time.fields[1] : -1;
-    });
+    return Linux.call(() -> read(clock));
+  }
+
+  private static long read(int clock) throws Throwable {
+    Timespec time = TIMESPEC.get();
+    int status = (int) CLOCK_GETTIME.invokeExact(clock, time.segment);
+    return status == 0 ? time.fields[0] * 1_000_000_000 + time.fields[1] : -1;
   }
 }

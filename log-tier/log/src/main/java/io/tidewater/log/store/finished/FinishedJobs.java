@@ -390,6 +390,9 @@ public final class FinishedJobs {
 
   /** Reads what is left of a damaged table, if there is one. */
   public boolean beginMend(boolean evenIfTried, Consumer<TableMend> done) {
+    if (tables.isEmpty() && unmended.isEmpty()) {
+      return false;
+    }
     FinishedTable table =
         Stream.concat(
                 tables.stream().filter(this::awaitsMend),
