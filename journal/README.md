@@ -130,6 +130,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why do the first seconds of a drain hurt? | [drain-onset](drain-onset.md) |
 | Why did enqueues wait behind a drain? | [urgent-first](urgent-first.md) |
 | What can be taken off the log's loop? | [lighter-loop](lighter-loop.md) |
+| Why did a backlog of 100,000 types cost leaders? | [long-rounds](long-rounds.md) |
 | Why were enqueues slow in a brownout? | [brownout-tail](brownout-tail.md) |
 | Why does a job cost the log's thread so much, and do JVM flags help? | [cache-misses](cache-misses.md) |
 | What do huge pages gain? | [huge-pages](huge-pages.md) |

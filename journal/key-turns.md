@@ -121,6 +121,40 @@ The first showed no gain. The second won each pair, but its samples explain only
 Setting statuses took 15% of that thread, finishing jobs 9%, settling reports 9% and decoding entries 7%. No single place took 2%.
 In a profile of the keyed brownout at scale 0.25, none of the code for keys or tenants stood out either. What is left is fewer statuses and commits for each job, as above.
 
+## Followers skip leases
+
+A keyed job's lease is decoded and filed on three replicas, and removed a moment later. Statuses are now encoded singly, each behind its job's number, so a follower that [applies late](lighter-loop.md#followers-apply-late) passes over the lease of a job that it knows to have finished.
+A lease that names a later payload is always applied, as its entry may end the record of an earlier one. The leader also copies an entry's changes as they are when it abridges it.
+
+**It gained nothing in `bench depth`.** We had not checked that followers apply late only while producers give their node a beat, and a pure drain has no producers. Each column is one profile from the restart on, with three nodes on four cores.
+The rows for the loop are multiples of the samples in `Settlement.judge`, which did not change.
+
+| | 078c51e7 | 72e29bad | And always late, with half the jobs and a quarter of the slots |
+|---|---|---|---|
+| Jobs/s; µs a job | 21,900; 168 | 22,600; 164 | Not comparable |
+| Applying entries | 4.7 | 4.8 | 3.7 |
+| Of which setting statuses; decoding | 1.9; 1.0 | 2.0; 1.1 | 1.4; 0.7 |
+| The search for blocked jobs' ages, which now rests nine times as long as it works | 0.45 | 0.21 | 0.19 |
+
+The plain drain did 69,300 jobs/s there, at 53 µs, so the share is still **a third.** The last column only drops the test of the beat from `Applier.appliesLate`. It would take about 6% off the loop, and would change when every idle follower applies, so it was not kept.
+Under a brownout there is a beat, and leases are skipped, but that was not timed.
+
+Half needs 60 µs less. The keyed drain's extra 114 µs are 38 on the log's loop, 16 in checkpoints, 18 in reads, 11 in the dispatcher, 13 in compilers and 8 in the collector. The loop's largest part is applying entries, with 12.
+Only a keyed job that needs no lease in the log could get there.
+
+## How fast a busy key must turn
+
+This is arithmetic, not a run. In `brownout-keyed.json` a key makes little progress from the stall's start until its recovery ends, about 60 s, as each turn waits among other tenants' jobs and then at the full downstream.
+The push group's keys then hold about 14,000 jobs, and each drains alone for the 15 s until the backlog is judged.
+
+| A job's handler and turn together | The backlog then, with 6,000 in flight or in other groups |
+|---|---|
+| 30 ms | About 17,000 |
+| 15 ms | About 10,600 |
+
+The limit is 10,000, and handlers take 7 ms. So a turn has under 8 ms for two commits and two visits to the worker, each on a beat. Less CPU would help only by ending the recovery sooner.
+What would meet it is a lease on the front of a line, so that a dispatcher starts a key's next job without a commit in between. That changes what a cancel and a failover must wait for, and was not designed.
+
 ## What other jobs pay
 
 Times [could not tell](fast-path-steps.md) 3%. `scripts/CountWork.java` counts the nodes' bytecodes in the rehearsal, a simulated brownout of 30,000 jobs that use none of this. Its counts repeat exactly.

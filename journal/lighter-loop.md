@@ -79,3 +79,28 @@ Two slips:
 | A loop for each shard | Three nodes lead one shard each, so it moves only the followers' work, unless shards are doubled too. It needs a log, a quota and connections for each loop. It is the only design here that raises the limit by much, and it saves no CPU |
 
 The steady clock no longer makes three objects for each reading. The profile had given those 1.4 µs, and the clock's whole share did not clearly move: 2.3 to 2.8 before, and 1.7 to 2.8 after.
+
+## A second look, on a quiet machine
+
+**A job still costs what it did at 18d105af, and we found nothing in the loops that would take a quarter off.** These are single runs of 18d105af and 078c51e7, in that order, on one quiet 32-core machine: a calm, a total stall and its recovery. Each cell is µs a job, old and then new.
+
+| | Scale 1 on disk: calm | Recovery | Scale 2 in memory: calm | Recovery | Its busiest thread, % of a core |
+|---|---|---|---|---|---|
+| All | 109, 121 | 156, 165 | 79, 77 | 129, 122 | |
+| The log's loop | 21, 23 | 30, 33 | 18, 17 | 21, 24 | 66, 72 |
+| Producers' sockets | 18, 20 | 20, 19 | 19, 18 | 13, 18 | 55, 55 |
+| Workers' sockets | 10, 11 | 28, 34 | 10, 10 | 20, 24 | 33, 36 |
+| The dispatcher | 6.8, 7.4 | 18, 20 | 6.7, 6.5 | 12, 15 | 36, 45 |
+| The log's writer | 13, 14 | 13, 8 | 4.7, 4.5 | 25, 6 | 79, 20 |
+| The optimising compiler | 14, 16 | 10, 12 | 7.4, 6.6 | 8.6, 6.3 | |
+
+At scale 1 the new build is about a tenth dearer on most threads, and the generators were 3 to 9% dearer too. At scale 2 the calms are level, and the recoveries do not compare: the old build ran first, met fresh memory and fell behind.
+
+- **No thread was full at scale 2.** The log's loop was the busiest at 72%, with the machine at 64%. So a loop for each shard would not raise that limit yet, and was not built. That loop did [wait for the dispatcher's lock](long-rounds.md) at each heartbeat, which no figure of CPU shows. Whether that was the slow recovery's cause is not known.
+- **The new mechanisms' own code is 3 to 4%.** That is the share of samples in classes that 18d105af lacks, without the compilers, on three one-core nodes at scale 0.15. Some of those classes replaced others. Only `Shortages` passed 1%, in the stall. Their packets and the older code that they call are not in the figure.
+- **One slice of bytes is worth about 3% of the loop.** On one node, copying payloads into the entry was 1.7% of it, and copying the entry 1%. It was not built.
+- **The profile has no peak.** The largest lines are finding a type's row, twice, at 4.6% of the loop together, and reading the clock, at 1.5 to 2% of the whole process.
+
+The loop and the dispatcher together are 28 of a calm job's 109 µs. A quarter off the whole would take all of both.
+
+With 40,000 types one node's dispatcher took 15 µs a job against 10, on full cores. It spent 14% reviewing waiting types, 9% in `Prefetcher.unblock` and 3% on the census. Those decide who runs, and their cost is unchanged.
