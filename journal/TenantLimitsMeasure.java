@@ -1,5 +1,5 @@
 // Times the calls and limits of tenant-limits.md against a running, empty cluster. From the repository's root:
-//   java -cp 'build/lib/*' journal/tenant-limits-measure.java SERVER PIDS MODE [JOBS]
+//   java -cp 'build/lib/*' journal/TenantLimitsMeasure.java SERVER PIDS MODE [JOBS]
 // PIDS are the nodes' processes, with commas. MODE is flood, many, plain or beside.
 import io.tidewater.client.*;
 import io.tidewater.protocol.*;
@@ -15,8 +15,7 @@ void main(String[] args) throws Exception {
     case "flood" -> flood(jobs);
     case "many" -> many();
     case "beside" -> {
-      client.admin().getClass().getMethod("changeTenant", String.class, String.class, PolicyEdit.class)
-          .invoke(client.admin(), "q", "idle", new PolicyEdit().rate(5));
+      client.admin().changeTenant("q", "idle", new PolicyEdit().rate(5));
       unlimited(jobs);
     }
     default -> unlimited(jobs);
