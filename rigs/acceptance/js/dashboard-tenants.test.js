@@ -107,11 +107,23 @@ test('a slow look-up says that it is under way, and a state is explained', async
 
 test('a type whose only job died once does not stay failing', async () => {
   const counts = (dead) => ({ waiting: 0, delayed: 0, running: 0, enqueued: 1, completed: 0, failed: dead, dead, oldest_age_ms: 0 });
-  const next = await scriptStats(page, (second) => ({ types: [{ queue, type: 'once', cause: 'none', ...counts(second > 0 ? 1 : 0) }] }), 50);
+  const next = await scriptStats(
+    page,
+    (second) => ({ types: [{ queue, type: 'once', cause: second > 0 ? 'failing' : 'none', ...counts(second > 0 ? 1 : 0) }] }),
+    50,
+  );
   await next();
   assert.match(await page.locator('#types tbody').textContent(), /Failing/);
   while ((await next()) < 200);
   assert.match(await page.locator('#types tbody').textContent(), /Keeping up/);
+});
+
+test("a poll's size is not given as its worker's slots", async () => {
+  await enqueue(1, {});
+  await call('POST', 'leases', { queue, worker: 'poller', max: 3 });
+  await page.goto(base);
+  await page.locator('#show-workers').click();
+  await page.locator('#listing tr', { hasText: 'poller' }).getByText('1; asks for 3 at a time').waitFor();
 });
 
 test('on a phone the way to the actions is said', async () => {

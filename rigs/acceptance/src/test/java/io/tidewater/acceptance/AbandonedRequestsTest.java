@@ -235,6 +235,7 @@ class AbandonedRequestsTest {
                       "amz-sdk-invocation-id", "one call",
                       "amz-sdk-request", "attempt=" + attempt + "; max=3")
                   .post("/", "{'QueueUrl':%s}", "/0/" + queue);
+      api.with("x-amz-target", "AmazonSQS.CreateQueue").post("/", "{'QueueName':%s}", queue).ok();
       purge.apply(2).ok();
       api.enqueue(queue, "t", 30);
       assertThat(purge.apply(1).status()).isEqualTo(503);
@@ -334,6 +335,7 @@ class AbandonedRequestsTest {
     Api api = new Api(cluster);
     Api purges = api.with("x-amz-target", "AmazonSQS.PurgeQueue");
     String id = UUID.randomUUID().toString();
+    api.with("x-amz-target", "AmazonSQS.CreateQueue").post("/", "{'QueueName':%s}", id).ok();
     purges.post("/", "{'QueueUrl':%s}", "/0/" + id).ok();
     api.post("/v1/jobs", "{'jobs':[{'id':%s,'queue':%s,'type':'t'}]}", id, id).ok();
 

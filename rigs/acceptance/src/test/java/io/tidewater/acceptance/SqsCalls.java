@@ -82,7 +82,7 @@ final class SqsCalls implements RealDoor.Calls {
                 && keys == null
                 && from == 0
                 && !dryRun -> {
-          sqs.purgeQueue(to -> to.queueUrl(urlOf(queue)));
+          purge(queue);
           yield new Answer.Ok();
         }
         case Call.FindQueue(String queue) -> find(queue);
@@ -90,6 +90,15 @@ final class SqsCalls implements RealDoor.Calls {
       };
     } catch (SdkClientException e) {
       throw new IOException(e);
+    }
+  }
+
+  /** A queue that was never used is refused. The model still takes it to be empty from then on. */
+  private void purge(String queue) {
+    try {
+      sqs.purgeQueue(to -> to.queueUrl(urlOf(queue)));
+    } catch (QueueDoesNotExistException neverUsed) {
+      // Any job that it does have will show in a later call.
     }
   }
 

@@ -360,6 +360,7 @@ class SqsJavaSdkTest {
   void aQueueThatWasOnlyUsedIsFoundWhenItIsDrained(boolean sentBySqs, boolean deletedBefore)
       throws InterruptedException {
     if (deletedBefore) {
+      sqs.createQueue(r -> r.queueName(queue));
       sqs.deleteQueue(r -> r.queueUrl(url));
     }
     assertThatThrownBy(this::find).isInstanceOf(QueueDoesNotExistException.class);

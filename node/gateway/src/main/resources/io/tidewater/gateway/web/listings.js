@@ -104,7 +104,10 @@ export function showWorkers({ queue }) {
       el('span', { title: worker.address }, `${worker.name || worker.address} `, worker.faulty ? pill('Faulty', 'bad') : ''),
       worker.queue,
       worker.jobs.map(({ type, running, longest_ms }) => `${running} ${type} (${duration(longest_ms)})`).join(', '),
-      `${count(worker.running)} of ${count(worker.slots)}`,
+      // A poll says how many jobs it wants now, and not how many slots its worker has.
+      worker.polls
+        ? `${count(worker.running)}; asks for ${count(worker.slots)} at a time`
+        : `${count(worker.running)} of ${count(worker.slots)}`,
     ],
   });
 }

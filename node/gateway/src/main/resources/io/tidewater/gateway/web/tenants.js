@@ -61,7 +61,8 @@ function draw(summary) {
   const all = [...view.tenants, ...view.limited.filter((tenant) => !counted.has(keyOf(tenant)))];
   const shown = all.slice(0, view.rows);
   redraw($('#tenants tbody'), shown.map(rowOf));
-  for (const button of card.querySelectorAll('[data-by]')) button.parentElement.ariaSort = button.dataset.by === view.by ? 'descending' : null;
+  for (const button of card.querySelectorAll('[data-by]'))
+    button.parentElement.ariaSort = button.dataset.by === view.by ? 'descending' : null;
   const parts = [
     view.tenants.length ? `Those with most jobs ${view.by} come first` : `No tenant has jobs ${view.by}`,
     `${plural(view.limited.length, 'tenant')} limited`,
@@ -73,7 +74,9 @@ function draw(summary) {
 
 function limitsOf({ paused, rate_per_s, concurrency }) {
   const limits = [paused && 'Paused', rate_per_s && `${rate_per_s} a second`, concurrency && `${concurrency} at once`].filter(Boolean);
-  return limits.length ? el('span', { className: 'pills' }, ...limits.map((text) => pill(text, 'second'))) : el('span', { className: 'muted' }, 'None');
+  return limits.length
+    ? el('span', { className: 'pills' }, ...limits.map((text) => pill(text, 'second')))
+    : el('span', { className: 'muted' }, 'None');
 }
 
 function rowOf(each) {

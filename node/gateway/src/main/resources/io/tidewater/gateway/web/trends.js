@@ -136,7 +136,9 @@ function followCounters(type, before, time, spanMs) {
   type.onlyFails = !type.completes && (type.cause === 'failing' || time - type.failedAt < TREND_MS);
   type.stuck = type.onlyFails && type.waiting + type.delayed > 0;
   // The cluster says so too, but only after many failures.
-  const isOver = type.waiting + type.delayed === 0 && time - type.failedAt > FAILING_MS;
+  type.firstSeenAt = before?.firstSeenAt ?? time;
+  const isOver = type.waiting + type.delayed + type.running === 0 && time - (type.failedAt ?? type.firstSeenAt) > FAILING_MS;
+  if (isOver && type.cause === 'failing') type.cause = 'none';
   type.fails = type.dead + type.delayed > 0 && !type.completes && !isOver && (before?.fails || gain('failed') > 0);
   if (type.fails && type.cause === 'none') type.cause = 'failing';
 }
