@@ -38,6 +38,8 @@ record Survey(
     long calmMillis,
     long watchedMillis,
     Pacing pacing) {
+  private static final long WARM_UP_MILLIS_MAX = 30_000;
+
   /**
    * A node as it describes itself.
    *
@@ -105,8 +107,14 @@ record Survey(
         pacing);
   }
 
+  /** Under load a newcomer warms up first, as it would lead the shards that are split for it. */
   boolean isCalm() {
-    return calmMillis >= pacing.calmMillis();
+    boolean awaitsWarmUp =
+        calmMillis < WARM_UP_MILLIS_MAX
+            && !queues.isEmpty()
+            && responsive.values().stream().anyMatch(Node::warming)
+            && !responsive.values().stream().allMatch(Node::warming);
+    return calmMillis >= pacing.calmMillis() && !awaitsWarmUp;
   }
 
   Node node(int id) {

@@ -30,6 +30,7 @@ final class PlannedCluster {
   final Set<Integer> slow = new TreeSet<>();
   final Set<Integer> away = new TreeSet<>();
   final Set<Integer> warming = new TreeSet<>();
+  long calmMillis = 60_000;
   final Set<Integer> unsettled = new TreeSet<>();
   private long roomBytes = QUOTA_BYTES;
   long quotaBytes = QUOTA_BYTES;
@@ -169,7 +170,7 @@ final class PlannedCluster {
                 intake > 0 ? running.keySet() : Set.of(),
                 Survey.Backlog.GROWING,
                 TrendWatch.isMassOutage(map, running.keySet()) ? 0 : Long.MAX_VALUE),
-            60_000,
+            calmMillis,
             60_000,
             Pacing.DEFAULT));
     moves += (int) draft.regrouped().stream().filter(id -> id != ClusterMap.CONTROL_GROUP).count();

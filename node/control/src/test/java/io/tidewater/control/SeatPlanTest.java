@@ -99,6 +99,20 @@ final class SeatPlanTest {
   }
 
   @Test
+  void noShardIsSplitOrMovedForANewcomerUntilItIsWarm() {
+    cluster.widthAt(45_000, 3_000, 12_000);
+    cluster.calmMillis = 10_000;
+    cluster.add(7, 7);
+    cluster.warming.add(7);
+    cluster.settle();
+    assertThat(cluster.map.shards()).noneMatch(shard -> shard.replicas().contains(7));
+
+    cluster.warming.clear();
+    cluster.settle();
+    assertThat(cluster.map.shards()).anyMatch(shard -> shard.replicas().contains(7));
+  }
+
+  @Test
   void aNodeThatLagsUnderItsFirstShardGetsNoMoreUntilItHasCaughtUp() {
     cluster.widthAt(45_000, 3_000, 12_000);
     cluster.away.add(2);
