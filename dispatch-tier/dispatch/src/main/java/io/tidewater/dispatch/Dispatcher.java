@@ -120,6 +120,7 @@ public final class Dispatcher implements Component {
   public void topologyChanged(Topology topology) {
     leases.mapChanged(topology.map());
     outbox.mapChanged(topology.map());
+    scheduler.mapChanged(topology.map());
     inquests.mapChanged(topology.map(), now());
     lender.topologyChanged(topology, now());
     catalog.topologyChanged(topology, now());

@@ -15,6 +15,7 @@ import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Matcher;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
+import io.tidewater.protocol.ClusterMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,9 @@ final class Scheduler {
 
   private final Set<JobType> probed = new LinkedHashSet<>();
 
+  private ClusterMap map = ClusterMap.NONE;
+  private boolean expectsStall;
+
   Scheduler(Agenda agenda, Leases leases, Outbox outbox, Prefetcher prefetcher) {
     this.agenda = agenda;
     this.leases = leases;
@@ -46,7 +50,20 @@ final class Scheduler {
     suspects = new Suspects(this::startSuspect, leases);
   }
 
+  void mapChanged(ClusterMap next) {
+    expectsStall |=
+        map.version() > 0
+            && !(next.members().equals(map.members())
+                && next.shards().equals(map.shards())
+                && next.seated().equals(map.seated()));
+    map = next;
+  }
+
   void tick() {
+    if (expectsStall) {
+      expectsStall = false;
+      contended.forEach(pool -> pool.controller().expectStall());
+    }
     contended.forEach(agenda::wake);
     contended.clear();
     probed.forEach(agenda::offer);

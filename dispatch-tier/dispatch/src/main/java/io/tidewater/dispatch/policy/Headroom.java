@@ -103,6 +103,16 @@ final class Headroom<D extends Demand> {
         > Shares.assuredOf(running.count());
   }
 
+  /**
+   * The feedback comes too late where slow jobs hold their slots for seconds. Through a stall each
+   * healthy job holds its slot several times as long, and those slots must be free beforehand.
+   */
+  void expectStall() {
+    if (slowdown.harms()) {
+      extra = Math.max(extra, slots.size() / 4.0);
+    }
+  }
+
   /** The feedback: the reserve grows quickly while healthy types wait, and shrinks slowly. */
   void review(long now) {
     extra = Math.max(0, extra - (double) slots.size() * (now - reviewedAt) / MEMORY);

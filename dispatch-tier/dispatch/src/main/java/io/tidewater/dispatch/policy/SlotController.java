@@ -142,6 +142,11 @@ public final class SlotController<D extends Demand> {
     leftWaiting = false;
   }
 
+  /** Leads or workers are about to move. See {@link Headroom#expectStall}. */
+  public void expectStall() {
+    headroom.expectStall();
+  }
+
   /** Follows a round of starts that has left some flow without a slot. */
   public void leftWaiting() {
     leftWaiting = true;

@@ -67,6 +67,28 @@ class SlotControllerTest {
   }
 
   @Test
+  void slowTypesLeaveAQuarterOfThePoolFreeForSomeSecondsOnceAStallIsExpected() {
+    var pool = new SlotController<Backlog>(new BusySlots(100, 20, true, false));
+    Flow<Backlog> slow = pool.open(new Backlog());
+    pool.open(new Backlog());
+    for (int job = 0; job < 80; job++) {
+      pool.start(slow, 0);
+    }
+    long now = Times.LASTING;
+    pool.offer(slow, now);
+    pool.leftWaiting();
+    pool.review(now);
+    assertThat(pool.next(now)).isSameAs(slow);
+
+    pool.expectStall();
+    assertThat(pool.next(now)).isNull();
+
+    now += Times.MEMORY / 4;
+    pool.review(now);
+    assertThat(pool.next(now)).isSameAs(slow);
+  }
+
+  @Test
   void aFlowThatIsClosedBetweenTwoStepsDoesNotWaitAgain() {
     flows.forEach(flow -> controller.offer(flow, 0));
     controller.review(Times.NOISE);
