@@ -4,7 +4,6 @@ import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.HugePages;
 import io.tidewater.platform.WriteMark;
-import io.tidewater.protocol.Clock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -12,11 +11,7 @@ import java.nio.ByteBuffer;
 final class BatchWriter {
   private static final byte[] PADDING = new byte[BatchHeader.BLOCK_BYTES];
 
-  /** {@code copyNanos} is what the write took before its sync. */
-  record Written(long end, long copyNanos) {}
-
   private final FileChores chores;
-  private final Clock clock;
   private final WriteMark mark;
   private final long incarnation;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -25,12 +20,11 @@ final class BatchWriter {
   /** It tells of a part of the log that is lost, and must not do so again after a power cut. */
   private boolean markIsAhead;
 
-  BatchWriter(Disk disk, Clock clock, Ring ring, long incarnation, long end) throws IOException {
+  BatchWriter(Disk disk, Ring ring, long incarnation, long end) throws IOException {
     mark = new WriteMark(disk.open(SegmentFile.FOLDER + WriteMark.SUFFIX));
     markIsAhead = mark.read() > end;
     this.end = end;
     chores = ring.chores();
-    this.clock = clock;
     this.incarnation = incarnation;
     if (ring.segmentBytes() > Batcher.BATCH_BYTES_MAX) {
       buffer = HugePages.allocate(Batcher.BATCH_BYTES_MAX);
@@ -38,11 +32,11 @@ final class BatchWriter {
   }
 
   /**
-   * It may be tried again only after a {@link DiskFullException}.
+   * Returns where the log now ends. It may be tried again only after a {@link DiskFullException}.
    *
    * @param onlyCopy no peer would notice if damage to the batch were taken for a torn write
    */
-  Written write(Batch batch, Segment segment, long previousEnd, boolean uncached, boolean onlyCopy)
+  long write(Batch batch, Segment segment, long previousEnd, boolean uncached, boolean onlyCopy)
       throws IOException {
     if (previousEnd != end) {
       throw new DiskFullException("the write before this one found no room");
@@ -53,9 +47,7 @@ final class BatchWriter {
       chores.open(file);
     }
     BatchHeader header = encode(batch, segment.salt(), previousEnd);
-    long startNanos = clock.monotonicNanos();
     file.write(Segment.offsetOf(batch.position()), buffer, uncached);
-    long copyNanos = clock.monotonicNanos() - startNanos;
     file.sync();
     end = header.end();
     // A second sync doubles the cost of a commit, so with peers the kernel writes it when it will.
@@ -64,7 +56,7 @@ final class BatchWriter {
       mark.sync();
       markIsAhead = false;
     }
-    return new Written(end, copyNanos);
+    return end;
   }
 
   private BatchHeader encode(Batch batch, long salt, long previousEnd) {

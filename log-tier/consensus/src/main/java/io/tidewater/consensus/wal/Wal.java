@@ -72,7 +72,7 @@ public final class Wal {
     stores = recovery.stores();
     foundDamage = recovery.foundDamage();
     long incarnation = platform.random().nextLong();
-    writer = new BatchWriter(platform.disk(), platform.clock(), ring, incarnation, recovery.end());
+    writer = new BatchWriter(platform.disk(), ring, incarnation, recovery.end());
     durableEnd = recovery.end();
     writtenEnd = durableEnd;
     batcher = new Batcher(ring, stores, time, platform.random(), durableEnd);
@@ -325,9 +325,8 @@ public final class Wal {
     Segment target = batcher.segment();
     long previousEnd = writtenEnd;
     int removalCount = batcher.pendingRemovals();
-    boolean grows = !ring.isWhole(target.file());
     boolean uncached =
-        cacheUse.bypasses(batch.recordBytes(), grows, ring.readBytes(), time.millis());
+        cacheUse.bypasses(batch.recordBytes(), ring.readBytes(), time.millis());
     boolean onlyCopy = commitsAlone();
     busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
     bytesUnderWay += batch.recordBytes();
@@ -338,16 +337,13 @@ public final class Wal {
         .run(
             Pool.WAL,
             () -> {
-              var written = writer.write(batch, target, previousEnd, uncached, onlyCopy);
+              long end = writer.write(batch, target, previousEnd, uncached, onlyCopy);
               strain.wrote(askedAtNanos);
-              return written;
+              return end;
             },
-            written -> {
-              if (grows && !uncached) {
-                cacheUse.grew(BatchHeader.padded(batch.recordBytes()), written.copyNanos());
-              }
+            end -> {
               batcher.removalsWritten(removalCount);
-              durableEnd = written.end();
+              durableEnd = end;
               batch.succeeded(writesUnderWay > 1);
               wroteTo(target);
               finished(batch.recordBytes(), false);

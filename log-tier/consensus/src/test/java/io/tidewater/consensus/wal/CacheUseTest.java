@@ -13,7 +13,7 @@ final class CacheUseTest {
     boolean bypasses = false;
     for (int millis = 0; millis < 1_000; millis++) {
       readBytes += readMegabytes * 1_000L;
-      bypasses = use.bypasses(writtenMegabytes * 1_000, false, readBytes, ++nowMillis);
+      bypasses = use.bypasses(writtenMegabytes * 1_000, readBytes, ++nowMillis);
     }
     return bypasses;
   }
@@ -24,20 +24,5 @@ final class CacheUseTest {
     assertThat(bypassesAfterASecondOf(800, 10)).isTrue();
     assertThat(bypassesAfterASecondOf(300, 0)).isTrue();
     assertThat(bypassesAfterASecondOf(800, 400)).isFalse();
-  }
-
-  @Test
-  void aLargeWriteThatGrowsItsFilePassesTheCacheByWhileNewPagesAreSlow() {
-    use.grew(4 << 20, 1_000_000);
-    assertThat(use.bypasses(1 << 20, true, 0, 0)).isFalse();
-
-    use.grew(4 << 20, 14_000_000);
-    assertThat(use.bypasses(1 << 20, true, 0, 0)).isTrue();
-    assertThat(use.bypasses(1 << 20, false, 0, 0)).isFalse();
-    assertThat(use.bypasses(8 << 10, true, 0, 0)).isFalse();
-
-    assertThat(use.bypasses(1 << 20, true, 0, 500)).isTrue();
-    assertThat(use.bypasses(1 << 20, true, 0, 1_000)).isTrue();
-    assertThat(use.bypasses(1 << 20, true, 0, 1_500)).as("it tries again").isFalse();
   }
 }
