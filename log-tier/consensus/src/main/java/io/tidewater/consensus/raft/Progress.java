@@ -296,7 +296,7 @@ final class Progress {
 
   /** One that has no debt and is about to have none need not know. */
   private boolean mayOwe() {
-    return (owesPayloads() || health.isStrained())
+    return (owesPayloads() || leadership.lazyReplication().wouldPutOff(this))
         && leadership.payloadCopies().areOnMajorityWithout(node);
   }
 

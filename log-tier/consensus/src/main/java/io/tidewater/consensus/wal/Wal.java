@@ -325,8 +325,7 @@ public final class Wal {
     Segment target = batcher.segment();
     long previousEnd = writtenEnd;
     int removalCount = batcher.pendingRemovals();
-    boolean uncached =
-        cacheUse.bypasses(batch.recordBytes(), ring.readBytes(), time.millis());
+    boolean uncached = cacheUse.bypasses(batch.recordBytes(), ring.readBytes(), time.millis());
     boolean onlyCopy = commitsAlone();
     busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
     bytesUnderWay += batch.recordBytes();
