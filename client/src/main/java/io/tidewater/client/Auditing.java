@@ -14,6 +14,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Has each finished operation logged once, however many requests and nodes it took. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures reach the caller through the result.
 record Auditing(Engine engine, Caller caller) {
   private static final long WAIT_MILLIS_MAX = 1_000;
 
@@ -24,16 +25,15 @@ record Auditing(Engine engine, Caller caller) {
   <T> CompletableFuture<T> after(
       String action, CompletableFuture<T> work, ToLongFunction<T> count) {
     var result = new CompletableFuture<T>();
-    var unused =
-        work.whenComplete((value, failure) ->
-            report(action, DONE, failure == null ? count.applyAsLong(value) : 0, failure)
-                .thenRun(() -> {
-                  if (failure == null) {
-                    result.complete(value);
-                  } else {
-                    result.completeExceptionally(causeOf(failure));
-                  }
-                }));
+    work.whenComplete((value, failure) ->
+        report(action, DONE, failure == null ? count.applyAsLong(value) : 0, failure)
+            .thenRun(() -> {
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                result.completeExceptionally(causeOf(failure));
+              }
+            }));
     return result;
   }
 
@@ -64,10 +64,9 @@ record Auditing(Engine engine, Caller caller) {
       return CompletableFuture.completedFuture(true);
     }
     var logged = new CompletableFuture<Boolean>();
-    var unused =
-        engine
-            .call(core -> core.report(finished, () -> !logged.isDone()))
-            .whenComplete((reply, trouble) -> logged.complete(true));
+    engine
+        .call(core -> core.report(finished, () -> !logged.isDone()))
+        .whenComplete((reply, trouble) -> logged.complete(true));
     return logged.completeOnTimeout(false, WAIT_MILLIS_MAX, TimeUnit.MILLISECONDS);
   }
 

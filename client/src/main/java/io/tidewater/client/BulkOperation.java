@@ -161,7 +161,7 @@ public final class BulkOperation {
   private void end(SweepRun sweep) {
     Throwable failure = sweep.failureIfStopped();
     if (failure == null) {
-      var unused = report(null).thenRun(() -> result.complete(count()));
+      report(null).thenRun(() -> result.complete(count()));
     } else {
       fail(failure);
     }
@@ -169,7 +169,7 @@ public final class BulkOperation {
 
   private void fail(Throwable thrown) {
     Throwable failure = partial(TidewaterException.translate(thrown));
-    var unused = report(failure).thenRun(() -> result.completeExceptionally(failure));
+    report(failure).thenRun(() -> result.completeExceptionally(failure));
   }
 
   private CompletableFuture<?> report(@Nullable Throwable failure) {

@@ -64,7 +64,12 @@ class BackupOfChainsTest {
                     JobRequest.of("t", "").queue("endless"));
                 for (int round = 0; round < 3; round++) {
                   running.addAll(lease(client, "steps", 50));
-                  running.removeIf(job -> random.nextInt(12) == 0 && run(client, job));
+                  for (Delivery job : List.copyOf(running)) {
+                    if (random.nextInt(12) == 0) {
+                      running.remove(job);
+                      run(client, job);
+                    }
+                  }
                 }
               });
     }
@@ -72,11 +77,15 @@ class BackupOfChainsTest {
     try (DatedNode fresh = start("fresh")) {
       Tidewater client = fresh.client();
       restore(fresh, backup.toByteArray(), false);
-      for (List<Delivery> due; !(due = lease(client, "steps", 1_500)).isEmpty(); ) {
+      for (var due = lease(client, "steps", 1_500);
+          !due.isEmpty();
+          due = lease(client, "steps", 1_500)) {
         due.forEach(job -> run(client, job));
       }
       List<String> ends = new ArrayList<>();
-      for (List<Delivery> due; !(due = lease(client, "ends", 1_000)).isEmpty(); ) {
+      for (var due = lease(client, "ends", 1_000);
+          !due.isEmpty();
+          due = lease(client, "ends", 1_000)) {
         due.forEach(job -> ends.add(new String(job.job().payload(), UTF_8)));
         client.leases().report(due.stream().map(BackupOfChainsTest::completion).toList()).join();
       }
@@ -91,10 +100,9 @@ class BackupOfChainsTest {
     return JobRequest.of("t", path).queue(isEnd ? "ends" : "steps");
   }
 
-  private static boolean run(Tidewater client, Delivery job) {
+  private static void run(Tidewater client, Delivery job) {
     String path = new String(job.job().payload(), UTF_8);
     complete(client, job, step(path + "a"), step(path + "b"));
-    return true;
   }
 
   private static void complete(Tidewater client, Delivery job, JobRequest... next) {

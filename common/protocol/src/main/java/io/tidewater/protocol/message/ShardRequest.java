@@ -12,6 +12,7 @@ import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,11 @@ public sealed interface ShardRequest extends Request {
       return forbidden != null
           && job / Long.SIZE < forbidden.length
           && (forbidden[job / Long.SIZE] >>> job & 1) != 0;
+    }
+
+    public Enqueue forbidding(BitSet places) {
+      long[] bits = places.isEmpty() ? null : places.toLongArray();
+      return new Enqueue(requestId, shard, sender, floor, serials, jobs, origins, owner, bits);
     }
 
     public Origin originOf(int job) {

@@ -172,15 +172,15 @@ public final class Guard implements Link {
     node.accept(
         this,
         new ShardRequest.Enqueue(
-            id,
-            request.shard(),
-            request.sender(),
-            request.floor(),
-            batch.positions().mapToLong(i -> request.serials()[i]).toArray(),
-            kept,
-            origins == null ? null : batch.positions().mapToObj(origins::get).toList(),
-            owner,
-            forbidden.isEmpty() ? null : forbidden.toLongArray()));
+                id,
+                request.shard(),
+                request.sender(),
+                request.floor(),
+                batch.positions().mapToLong(i -> request.serials()[i]).toArray(),
+                kept,
+                origins == null ? null : batch.positions().mapToObj(origins::get).toList())
+            .ownedBy(owner)
+            .forbidding(forbidden));
   }
 
   private boolean mayEnqueue(NewJob job) {

@@ -116,8 +116,10 @@ public record TokenFile(
     }
 
     private Stream<Token> tokensAt(Instant now) {
-      Stream<String> earlier = Stream.ofNullable(previousAt(now)).map(Previous::secret);
-      return Stream.concat(Stream.of(secret), earlier).map(this::toToken);
+      Previous earlier = previousAt(now);
+      return earlier == null
+          ? Stream.of(toToken(secret))
+          : Stream.of(toToken(secret), toToken(earlier.secret()));
     }
 
     private static List<String> orNone(@Nullable List<String> queues) {

@@ -61,7 +61,7 @@ public final class FollowUpDigests implements ShardTable<FollowedUp> {
       if (newer.isEmpty()) {
         newerSinceMillis = nowMillis;
       }
-      newer.put(numbers[i], (int) numbers[i + 1]);
+      newer.put(numbers[i], numbers[i + 1]);
     }
   }
 
