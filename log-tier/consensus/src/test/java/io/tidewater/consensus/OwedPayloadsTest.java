@@ -101,6 +101,25 @@ class OwedPayloadsTest {
     }
   }
 
+  /** A restart forgets the commits that no later write has recorded. */
+  @Seeds
+  void aHolderThatWasLeftBehindKeepsItsCopies(long seed) {
+    Cluster cluster = inDebt(seed, 3);
+    cluster.machine(3, 1).paying = false;
+    cluster.stopLoad();
+    cluster.world.runFor(500);
+    long last = cluster.history(1).last();
+    cluster.host(2).powerLoss();
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(300));
+    cluster.commit(1, 120, 200_000);
+    cluster.consensus(1).handOver();
+    cluster.await("node 3 leads", () -> cluster.leader(1) == 3, 5_000);
+    cluster.commit(1, 120, 200_000);
+    cluster.host(2).start();
+    cluster.await("node 2 catches up", () -> cluster.machine(2, 1).catchUps > 0, 10_000);
+    assertThat(fewestCopies(cluster, last)).isEqualTo(2);
+  }
+
   @Seeds
   void aDebtIsUrgentWhileAHolderHasAnOldDisk(long seed) {
     Cluster cluster = underLoad(seed, 3, 300);

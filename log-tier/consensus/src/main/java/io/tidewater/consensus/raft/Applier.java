@@ -105,11 +105,17 @@ final class Applier {
       machine().checkpointWanted(wanted);
       acted = true;
     }
-    if (source != 0 && source == replica.leader() && !replica.isClosed()) {
+    if (source != 0 && source == replica.leader() && !replica.isClosed() && !isReplaying()) {
       machine().catchUpFrom(source);
       acted = true;
     }
     return acted;
+  }
+
+  /** A fetched state replaces the log, whose payloads the source may only owe. */
+  private boolean isReplaying() {
+    return store.applied() < Math.min(store.commit(), store.durable())
+        && !machine().waitsForMemory();
   }
 
   /**

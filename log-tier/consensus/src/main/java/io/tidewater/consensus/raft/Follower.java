@@ -6,6 +6,7 @@ import io.tidewater.consensus.state.EntryLog;
 import io.tidewater.consensus.state.Position;
 import io.tidewater.consensus.wal.GroupStore;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,6 +100,7 @@ final class Follower {
     if (previous == null || matches(previous, heartbeat.round())) {
       ackDue = true;
     } else if (heartbeat.oldest() && previous.index() > store.commit() && mayDiscardLog()) {
+      commitWithin(Objects.requireNonNullElse(heartbeat.termEnds(), List.of()));
       needsState = true;
       replica.applier().wantCatchUp(from);
     }
@@ -298,6 +300,21 @@ final class Follower {
   private void contradict(long index) {
     LOG.warn("Node {} contradicts committed entry {} of group {}", leader, index, store.group());
     contradicted = true;
+  }
+
+  /**
+   * A fetched state replaces the log, so what was committed of that is applied first. An entry that
+   * has a committed one's term and no later index came before it in the same leader's log.
+   */
+  private void commitWithin(List<Position> termEnds) {
+    for (Position end : termEnds) {
+      long index = log.lastNotAfter(end);
+      if (index <= end.index()
+          && log.termAt(index) == end.term()
+          && Epochs.of(end.term()) == Epochs.of(store.term())) {
+        store.commitThrough(index);
+      }
+    }
   }
 
   private void learnCommit(long commit) {

@@ -279,6 +279,7 @@ final class Progress {
       sent = Math.max(sent, oldest);
       replica.tellOfRuns();
     }
+    boolean isOldest = probing && sent == oldest;
     replica.send(
         node,
         new RaftMessage.Heartbeat(
@@ -288,10 +289,11 @@ final class Progress {
             leadership.stamp(),
             placeToCheck(),
             commitToTell(),
-            probing && sent == oldest,
+            isOldest,
             quiet,
             replica.lacksBeforeEpoch(),
-            mayOwe() ? true : null));
+            mayOwe() ? true : null,
+            isOldest ? store.termEnds() : null));
   }
 
   /** One that has no debt and is about to have none need not know. */

@@ -46,6 +46,7 @@ public sealed interface RaftMessage {
    * @param quiet the group is idle, and the next heartbeat may come later than usual
    * @param lacksBeforeEpoch a follower whose log is from before this epoch must keep what it has
    * @param mayOwe true if a majority of other voters holds every payload
+   * @param termEnds committed entries that have left the log, if {@code oldest}
    */
   @Tag(123)
   record Heartbeat(
@@ -58,7 +59,8 @@ public sealed interface RaftMessage {
       boolean oldest,
       boolean quiet,
       @Extension(value = 290, advisory = true) @Nullable Long lacksBeforeEpoch,
-      @Extension(5302) @Nullable Boolean mayOwe)
+      @Extension(5302) @Nullable Boolean mayOwe,
+      @Extension(6001) @Nullable List<Position> termEnds)
       implements RaftMessage {}
 
   /** The log matches the leader's through {@code received}, and on disk through {@code durable}. */

@@ -1,6 +1,9 @@
 package io.tidewater.consensus.state;
 
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica must remember beside its log.
@@ -17,7 +20,8 @@ public record HardState(long term, int vote, Position floor, long settled, boole
   public static final HardState NEW = new HardState(0, UNCAST, Position.START, 0, false);
 
   /** The body of a state record. The machine's own checkpoint may be later than this one. */
-  public record Saved(HardState hardState, long checkpointed) {
+  public record Saved(
+      HardState hardState, long checkpointed, @Extension(6000) @Nullable List<Position> termEnds) {
     public static final Codec<Saved> CODEC = Codec.of(Saved.class);
   }
 

@@ -6,7 +6,9 @@ import io.tidewater.consensus.state.EntryLog;
 import io.tidewater.consensus.state.HardState;
 import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.state.Position;
+import io.tidewater.consensus.state.TermEnds;
 import io.tidewater.platform.Invariant;
+import java.util.List;
 
 /**
  * The part of a replica that goes into the write-ahead log, and how much of it has got there. It
@@ -19,6 +21,7 @@ public final class GroupStore {
 
   private final int group;
   private final EntryLog log = new EntryLog();
+  private final TermEnds termEnds = new TermEnds();
 
   private long commit;
   private long applied;
@@ -58,6 +61,18 @@ public final class GroupStore {
     return log;
   }
 
+  /** The last entry known to be committed in each recent term, that of the commit index too. */
+  public List<Position> termEnds() {
+    noteCommitPosition();
+    return termEnds.toList();
+  }
+
+  private void noteCommitPosition() {
+    if (commit >= log.base()) {
+      termEnds.add(log.positionAt(commit));
+    }
+  }
+
   public long commit() {
     return commit;
   }
@@ -91,7 +106,8 @@ public final class GroupStore {
   }
 
   /** The log, which recovery has filled, is on disk. */
-  void recovered(HardState saved, long savedCommit, long savedCheckpoint) {
+  void recovered(HardState saved, long savedCommit, long savedCheckpoint, List<Position> ends) {
+    ends.forEach(termEnds::add);
     hardState = saved;
     version++;
     written = log.last();
@@ -110,6 +126,7 @@ public final class GroupStore {
 
   public void commitThrough(long index) {
     Invariant.check(index <= log.last(), "what is committed is in the log", this);
+    termEnds.addBetween(log, Math.max(commit, log.base()), index);
     commit = Math.max(commit, index);
   }
 
@@ -182,6 +199,7 @@ public final class GroupStore {
   }
 
   WalRecord stateRecord() {
+    List<Position> ends = termEnds.toList();
     return new WalRecord(
         WalRecord.Type.STATE,
         Entry.Kind.NO_OP,
@@ -190,7 +208,8 @@ public final class GroupStore {
         log.termAt(written),
         0,
         Math.min(commit, written),
-        HardState.Saved.CODEC.encode(new HardState.Saved(hardState, checkpointed)));
+        HardState.Saved.CODEC.encode(
+            new HardState.Saved(hardState, checkpointed, ends.isEmpty() ? null : ends)));
   }
 
   WalRecord entryRecord(WalRecord.Type type, long index, byte[] data) {
@@ -268,6 +287,7 @@ public final class GroupStore {
     long index = checkpoint.index();
     Position position = new Position(checkpoint.term(), index);
     if (!log.contains(position)) {
+      noteCommitPosition();
       log.restartAt(position);
       commit = index;
       written = index;

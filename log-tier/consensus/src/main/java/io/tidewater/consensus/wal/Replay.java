@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /**
@@ -31,7 +32,7 @@ final class Replay {
   }
 
   private final List<Slot> slots = new ArrayList<>();
-  private HardState.Saved saved = new HardState.Saved(HardState.NEW, 0);
+  private HardState.Saved saved = new HardState.Saved(HardState.NEW, 0, null);
   private Position end = Position.START;
   private Position savedEnd = Position.START;
   private long savedCommit;
@@ -98,7 +99,8 @@ final class Replay {
     store.recovered(
         lost ? saved.hardState().afterLoss() : saved.hardState(),
         commit,
-        Math.min(saved.checkpointed(), log.last()));
+        Math.min(saved.checkpointed(), log.last()),
+        Objects.requireNonNullElse(saved.termEnds(), List.of()));
     return store;
   }
 

@@ -3,8 +3,12 @@ package io.tidewater.consensus.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.HardState;
+import io.tidewater.consensus.state.Membership;
+import io.tidewater.consensus.state.Position;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +31,19 @@ class GroupStoreTest {
     assertBreaks("votes once in a term", () -> store.save(HardState.NEW.voting(5, 3)));
     assertBreaks("terms never fall along the log", () -> store.append(entryOf(4)));
     assertBreaks("terms never fall along the log", () -> store.append(entryOf(6)));
+  }
+
+  @Test
+  void whereATermEndedOutlivesTheLogAndARestart() {
+    store.save(HardState.NEW.voting(6, 2));
+    store.append(entryOf(6));
+    assertThat(store.termEnds()).containsExactly(new Position(5, 2));
+    store.commitThrough(4);
+    store.startFrom(new Checkpoint(9, 6, Membership.stable(List.of(1)).encode()));
+
+    Replay replay = new Replay();
+    replay.accept(store.stateRecord(), 0, 0);
+    assertThat(replay.toStore(1, 0).termEnds()).contains(new Position(5, 3));
   }
 
   @Test

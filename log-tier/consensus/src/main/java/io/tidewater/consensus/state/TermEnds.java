@@ -1,0 +1,41 @@
+package io.tidewater.consensus.state;
+
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The last entry that a replica knew to be committed in each of its latest terms. They outlast its
+ * log, so that as a leader it can tell a follower that has been away which of its last entries were
+ * committed. That follower may have the only copies of payloads that the leader owes.
+ */
+public final class TermEnds {
+  private static final int TERMS_MAX = 16;
+
+  private final TreeMap<Long, Long> indexByTerm = new TreeMap<>();
+
+  public void add(Position committed) {
+    if (committed.index() > 0) {
+      indexByTerm.merge(committed.term(), committed.index(), Math::max);
+    }
+    if (indexByTerm.size() > TERMS_MAX) {
+      indexByTerm.pollFirstEntry();
+    }
+  }
+
+  /** Takes those in a stretch of the log that has just been committed. */
+  public void addBetween(EntryLog log, long after, long through) {
+    if (after < through && log.termAt(after) != log.termAt(through)) {
+      for (long index = after; index < through; index++) {
+        if (log.termAt(index) != log.termAt(index + 1)) {
+          add(log.positionAt(index));
+        }
+      }
+    }
+  }
+
+  public List<Position> toList() {
+    return indexByTerm.entrySet().stream()
+        .map(end -> new Position(end.getKey(), end.getValue()))
+        .toList();
+  }
+}
