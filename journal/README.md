@@ -169,6 +169,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Why did healthy jobs wait beside free slots? | [healthy-waits](healthy-waits.md) |
 | How does an urgent job pass a backlog? | [priority](priority.md) |
 | How do tenants take turns? | [tenants](tenants.md) |
+| How is one tenant found, paused or limited? | [tenant-limits](tenant-limits.md) |
 
 ## Scale
 
