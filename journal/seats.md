@@ -56,7 +56,7 @@ The deputy can win its election only if it does not trail. A node's two shards h
 | **The deputy is favoured only on a thick log** | Within | Within |
 
 The messages are inherent: two appends and two acknowledgements a beat, in place of one each. A thin log would pay that always, for one change of leader less in a rare failure. That change is also cheaper than it was, as the jobs and the workers go to the deputy whoever wins.
-So **on a thin log half of the shards still change leader twice**, the second time straight after the election. That includes the shards of `scripts/small-nodes`. What it costs there was not measured.
+So on a thin log half of the shards have a second election straight after the first. [Its first winner serves nobody](start-lease.md#from-when-a-successor-counts).
 
 ## Shortages
 
@@ -156,10 +156,10 @@ That is fixed, and a node now first relieves whichever holder lags most. Neither
 
 ## What is left
 
-- A join, a drain and a restart in turn were timed only in simulation, where work takes no time.
+- [A join and a drain miss their aim](hand-over.md).
 - Steps are timed. The planner does not know that the workers have arrived, only that the node still keeps up.
 - The second lead of a returning node and its first seat may come in the same plan.
-- `Arrivals`, `QueueWatch` and the part of `Feeds` that divides slots are still there. Without the first, a crowd dials one node before its queue has widened.
+- [Four older mechanisms stay](hand-over.md#what-seats-did-not-replace).
 - A dead node inside the tree of strikes cuts its branch off until the map changes.
 
 ## A new control leader narrowed a queue that was draining
@@ -181,3 +181,15 @@ At first this held for all jobs, and `PastCapacityTest`'s twelve nodes then took
 
 Both seeds now stand still for 1.1 s, after one start at 0.6 s. That gives 181 starts on seed 1 and 177 on seed 7, where the test asks for over 180, so it would still fail on some seeds.
 In the first trace the issuer's shard changed leader twice, 0.3 s apart. We suppose that the second change makes the issuer count again, and did not confirm it.
+
+Traces of every message, on further seeds, later showed four causes. The early probe is gone again.
+
+| Cause | Change |
+|---|---|
+| The second change of leader did make the issuer count again | [The first winner serves nobody](start-lease.md#from-when-a-successor-counts) |
+| A dispatcher asked for permits again only after 200 ms, at each change of issuer | Every 50 ms while an election may last |
+| The planner gave the queue to a third node, and idle workers watched the map at the frozen one | The standby, where they are subscribed too, tells them to look |
+| The former dispatcher had no jobs, but took its part of the starts, which then counted against the rate | It gets none while another waits |
+
+On seeds 0 to 15 the test's second now has 182 starts or more. About 184 is the most that a new issuer can give, as it leaves room for its predecessor's late starts. The rate resumes after 0.6 s in all that we looked at.
+A wide queue's idle worker still takes 1.2 s to leave. It has no other connection, and probes cost too much in an overload.

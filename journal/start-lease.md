@@ -31,8 +31,29 @@ The dispatcher sends the time on its own clock, and may start jobs until a term 
 | Set the jobs aside | They would fill the buffer where no eviction reaches them |
 | Return the buffered jobs, and hold back pulls | Chosen. It is the eviction that exists, and one comparison a flush |
 
-**The term** is 800 ms: the silence that ends a round anyway, and a heartbeat each way. The trial's was a second. A successor must count from its election, so that would take the loss of a node that both leads and dispatches to about 1.2 s.
-Voters could tell it when they last heard a leader, but a handover to the deputy would lose that again.
+**The term** is 800 ms: the silence that ends a round anyway, and a heartbeat each way. The trial's was a second.
+
+## From when a successor counts
+
+At first it counted from its own election, so a kill cost the election, perhaps a second one for the deputy, and then the whole term. It now counts from when the old leader was last followed.
+
+Each replica keeps the latest time at which it took or made a leader's stamp (`LastFollowed`), and its vote says how long ago that was. The winner takes the latest among its voters.
+
+- An old leader's lease counts from no later than a stamp that a majority has returned. One of that majority voted for the winner, and had taken the stamp before it voted.
+- A vote's delay, or a pause of either clock, makes the bound later. The fortieth that the wait adds for clocks' rates covers the voter's too.
+- A replica that has started or settled knows nothing of the past, and counts from then. So does one that takes a change of voters or a whole state, as two majorities then need not meet.
+
+| The deputy trails, so another wins. Then | Verdict |
+|---|---|
+| The winner serves, and hands over at once | As it was. Its own stamps restart the count, and a shard's leader and issuer start twice |
+| It keeps the shard until the lease is over | It may have both of the dead node's shards just when it is weakest. Rejected on paper |
+| The deputy never trails | [Costs messages on every beat](seats.md#the-deputy-and-the-spare) |
+| **It is a caretaker** | Built. It makes no stamp and is not announced to the shard. It brings the deputy up to date and hands over, or takes office if it cannot |
+
+The winner also stands at once when the deputy asks with a shorter log, and not a heartbeat later. If the lost leader was not the preferred one, the preferred one is the heir.
+
+`History` checks every term's bound against all earlier terms' stamps, in each of consensus's tests. It held on 1,000 fresh seeds of `RandomFaultsTest`, from 9,000. With the voters' times left out, 1 of that test's 150 seeds fails, which is a planted bug now.
+Seed 9452 failed for another reason: a catch-up dropped the last copy of an owed payload.
 
 ## What the first design lacked
 

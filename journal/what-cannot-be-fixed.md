@@ -26,7 +26,7 @@ A second model that had written none of it read each argument that 0.5.0 added t
 | Case | Verdict |
 |---|---|
 | A lease that a paused leader records | **Did not hold, and is [fixed](steady-cluster-time.md)** |
-| A paused dispatcher starts a cancelled job | **Did not hold.** It is [fixed but for one case](bugs/paused-dispatcher-starts-cancelled-job.md), which is a known issue again |
+| A paused dispatcher starts a cancelled job | **Did not hold.** It is [fixed](bugs/paused-dispatcher-starts-cancelled-job.md) |
 | A job that has just begun expires behind a cut link | Holds. Whichever of the start and its record comes first, a cut can fall between them. Recording first makes a job that never began start late |
 | A pause that no peer shows | Holds where the peers were paused too, or there are none. Where they are only silent it is a choice: an only copy would otherwise date nothing while they are down |
 | A shard with no whole copy forgets its rates' last starts | The stated reason did not cover it, as a later start is a reason to wait. It is a choice between two promises: [waiting](bugs/salvage-forgets-starts.md) would hold back a daily job for a day. So `SalvagedRateTest` cannot demand the old spacing |

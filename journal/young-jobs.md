@@ -58,7 +58,7 @@ In the logged runs most late jobs had been pushed, and then sat in the buffer be
 | A short job that is on time takes its type out of the limit | `collapse-and-hiccup` fell from 8 seeds of 8 to 1. There the stalled healthy types have the long jobs, so the guilty ones got out |
 | The try is given though a job of the type still runs | One case of `MixedCollapseTest` fell from over 70% of its best to 54%, though only together with the first rule above |
 
-**Left.** In the last run the busiest type still sat for up to 1.7 s beside 1,100 free slots, and we did not find which rule held it. Other jobs waited a second at nodes that no fault had touched, with the pool full: slow types hold all but the reserve, and healthy jobs need more slots when every round trip is longer.
+**Left.** In the last run the busiest type still sat for up to 1.7 s beside 1,100 free slots, and we did not find which rule held it. [It was the reserve](hand-over.md#slots-in-a-stall). Other jobs waited a second at nodes that no fault had touched, with the pool full: slow types hold all but the reserve, and healthy jobs need more slots when every round trip is longer.
 The root of the first is that the dispatcher's lag counts as run time. A worker could report how long its handler took. That was not built.
 
 ## A broken link
@@ -115,4 +115,4 @@ The runs of three nodes that do cover the hand-back had 1.3 and 3.3 s. The scrip
 `failover.json` passed its one run at 8e4e898a.
 
 **The kill is no better.** Its slowest enqueue took 0.45 to 0.87 s, and the lost dispatcher's jobs wait 820 ms more for its start lease, which a new leader counts from its own election. That sum is about the wait, though no job was traced in these runs.
-The next step is to count the lease from when a majority last heard the old leader, which voters could say in their votes. That would take the election's time off.
+The next step is to count the lease from when a majority last heard the old leader, which voters could say in their votes. That would take the election's time off. [It was built](hand-over.md).

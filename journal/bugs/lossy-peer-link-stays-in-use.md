@@ -12,4 +12,7 @@ Where all of a dispatcher's links lost 25%, in one run on four busy nodes, it wa
 
 **Not tried.** The shard's lead could move to the third node, which has a sound link to the dispatcher. Or stalls could add up to a write-off, though that reruns the jobs that were just leased.
 
+A relay could also count renewals that arrive much further apart than they were sent, and pass that dispatcher over as it does one whose leases come late. That reruns nothing.
+But a starved socket thread at either end looks the same, and a wrong verdict would part a shard's jobs from its workers in an overload. It needs a trial on starved nodes first.
+
 **Test.** `LossyPeerLinkTest.andBesideOneThatLosesPackets`, which is expected to fail. In its simulated world jobs wait 3 to 4 s if the link is one of the dispatcher's, and a few milliseconds if it is not.
