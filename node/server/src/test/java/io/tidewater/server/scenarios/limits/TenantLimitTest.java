@@ -277,11 +277,14 @@ final class TenantLimitTest {
   /** Until no more start. They are left running. */
   private List<Delivery> leaseAll() {
     List<Delivery> all = new ArrayList<>();
-    for (List<Delivery> got; !(got = cluster.deliveries(List.of(), 100, 600_000)).isEmpty(); ) {
+    while (true) {
+      List<Delivery> got = cluster.deliveries(List.of(), 100, 600_000);
+      if (got.isEmpty()) {
+        return all;
+      }
       got.forEach(job -> cluster.tellDispatcher(Outcome.of(job.lease(), Action.EXTEND)));
       all.addAll(got);
     }
-    return all;
   }
 
   private List<Job> run(int count) {
