@@ -199,7 +199,7 @@ final class Channel extends Chain.Member<Channel> implements Dialer.Listener {
       forget(call);
     }
     long now = cluster.scheduler.now();
-    peer.answeredWithin(now - call.openedAtMillis());
+    peer.answered(call, now);
     Long stamp = reply instanceof Stamped stamped ? stamped.clockMillis() : null;
     clock.heard(call.openedAtMillis(), stamp, now);
     call.answered(reply);

@@ -36,6 +36,14 @@ final class Peer {
   private static final long NEWCOMER_PATIENCE_MILLIS = 4_000;
 
   private static final long PROBE_GAP_MILLIS = 40;
+
+  /**
+   * After a probe, the next waits this many times as long as probes stand in line there. A crowd
+   * that asked again at once would keep the line too long for the node to elect a leader.
+   */
+  private static final int PROBE_GAP_PER_WAIT = 4;
+
+  private static final long PROBE_GAP_MILLIS_MAX = 2_000;
   private static final long REDIAL_MILLIS_MAX = 500;
 
   /** A full node turns thousands away, and each try costs it a handshake. */
@@ -62,6 +70,8 @@ final class Peer {
   private final List<Message> lossNotices = new ArrayList<>(0);
   private final Suspicion suspicion;
   private final BadWay badWay;
+  private final AnswerTime callTime = new AnswerTime();
+  private final AnswerTime probeTime = new AnswerTime();
   private @Nullable Peer proxy;
 
   /** A connection by another way, which replaces the present ones if it is answered. */
@@ -251,9 +261,14 @@ final class Peer {
   }
 
   void probeIfQuiet() {
-    if (scheduler.now() - quietSinceMillis >= QUIET_MILLIS + slackMillis()) {
+    if (scheduler.now() >= probeDueMillis()) {
       probe();
     }
+  }
+
+  private long probeDueMillis() {
+    long expected = Math.min(callTime.millisAt(quietSinceMillis) * 3 / 2, SLACK_MILLIS_MAX);
+    return quietSinceMillis + Math.max(QUIET_MILLIS + slackMillis(), expected);
   }
 
   /**
@@ -314,8 +329,11 @@ final class Peer {
     suspicion.heardBeat();
   }
 
-  void answeredWithin(long millis) {
-    if (millis < QUIET_MILLIS + Math.max(roundTripMillisMin, 0)) {
+  void answered(Call call, long nowMillis) {
+    if (call.expectsPromptAnswer() && !(call instanceof MapFetch)) {
+      callTime.note(call.openedAtMillis(), nowMillis);
+    }
+    if (nowMillis - call.openedAtMillis() < QUIET_MILLIS + Math.max(roundTripMillisMin, 0)) {
       badWay.answeredPromptly();
     }
   }
@@ -467,8 +485,7 @@ final class Peer {
     probeIfQuiet();
     long now = scheduler.now();
     if (probe == null) {
-      long dueMillis = quietSinceMillis + QUIET_MILLIS + slackMillis();
-      watch.ringBy(Math.max(Math.max(dueMillis, probeNotBeforeMillis), now + 1));
+      watch.ringBy(Math.max(Math.max(probeDueMillis(), probeNotBeforeMillis), now + 1));
       return;
     }
     boolean isNewcomer = subscribed && !everHeard && !bulk.awaitsPromptAnswer();
@@ -518,8 +535,13 @@ final class Peer {
     @Override
     void answered(Reply reply) {
       probe = null;
-      long took = Math.min(scheduler.now() - sentAtMillis, 1_000);
+      long now = scheduler.now();
+      long took = Math.min(now - sentAtMillis, 1_000);
       roundTripMillisMin = roundTripMillisMin < 0 ? took : Math.min(roundTripMillisMin, took);
+      probeTime.note(sentAtMillis, now);
+      long gap = PROBE_GAP_PER_WAIT * (probeTime.millisAt(now) - roundTripMillisMin);
+      probeNotBeforeMillis =
+          Math.max(probeNotBeforeMillis, now + Math.min(gap, PROBE_GAP_MILLIS_MAX));
       super.answered(reply);
     }
 
