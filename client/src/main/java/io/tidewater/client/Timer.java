@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 abstract class Timer extends Chain.Member<Timer> {
   private static final long GRID_MILLIS = ClientCore.TIMER_GRID_MILLIS;
 
+  /** A timer that is early by less stays, as another alarm is likely to need it. */
+  private static final long EARLY_MILLIS_MAX = 1_000;
+
   private static final FastThreadLocal<Map<Long, Slot>> SLOTS =
       new FastThreadLocal<>() {
         @Override
@@ -58,7 +61,9 @@ abstract class Timer extends Chain.Member<Timer> {
   /** Rings by a little after that monotonic time, or not at all for {@link Long#MAX_VALUE}. */
   final void ringBy(long dueMillis) {
     boolean stands =
-        dueMillis == Long.MAX_VALUE ? slot == null : dueMillis >= atMillis - GRID_MILLIS;
+        dueMillis == Long.MAX_VALUE
+            ? slot == null
+            : dueMillis >= atMillis - GRID_MILLIS && dueMillis - atMillis < EARLY_MILLIS_MAX;
     if (stands || loop.isShuttingDown()) {
       return;
     }

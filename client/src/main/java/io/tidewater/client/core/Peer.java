@@ -93,6 +93,7 @@ final class Peer {
   private long failedAtMillis;
   private int failures;
   private long roundTripMillisMin = -1;
+  private boolean callsAreRare;
   private boolean used;
   private boolean everHeard;
   private boolean subscribed;
@@ -202,6 +203,7 @@ final class Peer {
 
   void start(Call call) {
     if (call.expectsPromptAnswer() && !awaitsPromptAnswer()) {
+      callsAreRare = scheduler.now() - quietSinceMillis >= QUIET_MILLIS;
       quietSinceMillis = scheduler.now();
       watch.ringWithin(QUIET_MILLIS);
     }
@@ -332,6 +334,10 @@ final class Peer {
   void answered(Call call, long nowMillis) {
     if (call.expectsPromptAnswer() && !(call instanceof MapFetch)) {
       callTime.note(call.openedAtMillis(), nowMillis);
+    }
+    if (callsAreRare && !awaitsPromptAnswer()) {
+      // It would wake the thread for nothing. Frequent calls share one alarm, which is cheaper.
+      watch.cancel();
     }
     if (nowMillis - call.openedAtMillis() < QUIET_MILLIS + Math.max(roundTripMillisMin, 0)) {
       badWay.answeredPromptly();
