@@ -2,8 +2,7 @@ package io.tidewater.client.core;
 
 /**
  * How long a node has lately taken to answer. While all its answers are slow, a wait of that length
- * says nothing against it, and a probe for each would add to its load. See
- * journal/beat-by-need.md.
+ * says nothing against it, and a probe for each would add to its load. See journal/beat-by-need.md.
  */
 final class AnswerTime {
   private static final long REMEMBERED_MILLIS = 3_000;

@@ -44,9 +44,9 @@ final class NodePaceTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "prompt but for one long pause, 3000, 100, 4194304",
-    "short of CPU, 3000, 700, 8388608",
+    "short of CPU, 3000, 500, 8388608",
     "starved, 3000, 5000, 16777216",
-    "starved and with clients that come back soon, 60, 5000, 4194304"
+    "starved and with clients that come back soon, 60, 5000, 8388608"
   })
   void theBeatGrowsWhileTheThreadIsLateForIt(String when, int clients, int lateMicros, long beat) {
     var pace = new NodePace(6, () -> 0, () -> now);

@@ -3,9 +3,11 @@ package io.tidewater.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.consensus.ConsensusMessage;
+import io.tidewater.consensus.Room;
 import io.tidewater.consensus.raft.Health;
 import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.control.AddressBook;
+import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.rehearsal.HostedNode;
@@ -30,8 +32,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import io.tidewater.consensus.Room;
-import io.tidewater.protocol.Clock;
 
 /** One port stands for both the follower's and its leader's, which the follower knows as a seed. */
 class WayBackTest implements Acceptor {
@@ -117,7 +117,9 @@ class WayBackTest implements Acceptor {
     return new Receiver() {
       @Override
       public void received(Connection connection, List<Message> messages, int bytes) {
-        messages.stream().filter(ConsensusMessage.class::isInstance).forEach(_ -> arrivals.add(way));
+        messages.stream()
+            .filter(ConsensusMessage.class::isInstance)
+            .forEach(_ -> arrivals.add(way));
       }
 
       @Override
