@@ -21,21 +21,23 @@ import java.util.TreeMap;
  * step that completes leaves its record in its place. So a reading in the order of numbers meets
  * either the step, and then leaves out what it makes later, or that record, and then takes its
  * follow-ups. Those go in as they were made even if they have completed too, which ends the chase.
+ *
+ * <p>It is public for the simulator, which cannot run the blocking {@link Backups}.
  */
-final class BackedUpChains implements Closeable {
+public final class BackedUpChains implements Closeable {
   /** By each shard's last hash, the first number that it gave out after the backup began. */
   private final TreeMap<Long, Long> firstLate = new TreeMap<>();
 
   private final FiledSet completedSteps;
 
   /** The folder is for a temporary file. */
-  BackedUpChains(List<EndsHeld> holds, Path folder) {
+  public BackedUpChains(List<EndsHeld> holds, Path folder) {
     holds.forEach(hold -> firstLate.put(hold.lastHash(), hold.belowSequence()));
     completedSteps = new FiledSet(folder);
   }
 
   /** What of an exported page belongs in the backup. Steps must come before their follow-ups. */
-  List<JobView> choose(List<JobView> page) throws IOException {
+  public List<JobView> choose(List<JobView> page) throws IOException {
     List<JobView> chosen = new ArrayList<>();
     for (JobView view : page) {
       boolean hasCompleted = view.facts() != null && view.facts().isKeptStep();

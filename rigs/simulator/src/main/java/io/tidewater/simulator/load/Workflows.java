@@ -91,7 +91,8 @@ final class Workflows {
   private final Cluster cluster;
   private final BatchRules batches;
   private final ChainRules chains = new ChainRules();
-  private final boolean disksStayFull;
+  private final ChainBackups backups;
+ private final boolean disksStayFull;
 
   /** The batches whose final jobs have not been seen gone. */
   private final Map<String, Plan> open = new LinkedHashMap<>();
@@ -111,6 +112,7 @@ final class Workflows {
   Workflows(World world, Cluster cluster, Scenario scenario) {
     this.world = world;
     this.cluster = cluster;
+ backups = new ChainBackups(world);
     boolean isCalm = scenario.weather() == Scenario.Weather.CALM && !scenario.growing();
     batches =
         new BatchRules(isCalm, cluster.audits().history().clockToleranceNanos() / 1_000_000 + 1);
@@ -163,7 +165,18 @@ final class Workflows {
     if (!stopped && open.size() < 8 && world.chance(0.3)) {
       NewJob first =
           job(FINALS, "step", "0 " + world.random().nextLong()).withId("chain-" + started++);
-      client.when(enqueue(client, first), _ -> {});
+      client.when(
+          enqueue(client, first),
+          saved -> {
+            if (saved != null) {
+              backups.saved(first.id());
+            }
+          });
+    }
+    if (clearing) {
+      backups.end();
+    } else if (!stopped && world.chance(0.1)) {
+      backups.take(client);
     }
     CompletableFuture<?> round =
         clearing
@@ -407,8 +420,8 @@ final class Workflows {
   private void runStep(Client client, Delivery job) {
     List<String> words = List.of(new String(job.job().payload(), UTF_8).split(" "));
     String key = job.lease().key().toString();
-    if (words.size() > 2) {
-      chains.ran(words.get(2), words.get(3), Integer.parseInt(words.get(4)), job.job().id(), key);
+    backups.saw(key, job.job().id(), job.job().payload());
+ if (words.size() > 2) { chains.ran(words.get(2), words.get(3), Integer.parseInt(words.get(4)), job.job().id(), key);
     }
     int depth = Integer.parseInt(words.get(0));
     long seed = Long.parseLong(words.get(1));
@@ -425,6 +438,7 @@ final class Workflows {
     }
     if (world.chance(0.1)) {
       chains.mayEndOtherwise(key);
+ backups.mayCancel(key);
       client.when(
           client.core().cancel(FINALS, job.job().id(), job.lease().key(), Caller.PATIENT),
           gone ->
@@ -445,7 +459,8 @@ final class Workflows {
   private void followUp(Client client, Delivery job, int depth, long seed) {
     String key = job.lease().key().toString();
     String lease = Long.toString(job.lease().leaseId());
-    List<NewJob> next = new ArrayList<>();
+    backups.mayComplete(key);
+ List<NewJob> next = new ArrayList<>();
     for (int place = 0; place < ((seed >> 20 & 3) == 0 ? 2 : 1); place++) {
       long nextSeed = new SplittableRandom(seed + place).nextLong();
       next.add(
