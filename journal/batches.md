@@ -54,6 +54,9 @@ An export read on to every follow-up, as it does for a redriven job. So it could
 | Keep a marker for every step, and follow them all | The disk grows with the chains' rate, and an endless chain is never caught |
 | Keep the steps from before the hold as markers, and their follow-ups whole | Chosen. Disk and time are bounded by what was there when the backup began |
 
+The simulator reads such backups amid its faults (`ChainBackups`): 45 seeds judged 132, and none failed. At first it missed a planted bug in all of 12 seeds, as it read too soon after the hold. With a pause there, 7 of 12 catch it.
+It restores none of them, and has neither order keys nor batches in them. Real nodes' tests have those, and `SalvagedBatchTest` has the salvage.
+
 A follow-up that is made, dies and is redriven within one backup is taken whatever its step, so it can still be there beside that step.
 
 A repeated completion was answered from one bit, with IDs worked out from the repeat's own follow-ups. A count would have made the IDs right but not the handles, so each lease now has 32 bits of digest. They have a table of their own, as among the recent outcomes they would take sixteen times the room and push those out.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.client.BackedUpChains;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ShardReply.EndsHeld;
 import io.tidewater.simulator.history.Check;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import io.tidewater.protocol.Operation;
 
 /**
  * Reads backups of the {@link Workflows}' chains while they run, slowly. None may have a step as
@@ -96,8 +96,8 @@ final class ChainBackups {
             owed.retainAll(unstarted);
             // So few jobs need no file.
             var reading = new Reading(client, name, new BackedUpChains(holds, Path.of("")), owed);
- // As when other shards are read first.
- client.after(world.random().nextLong(2_500), () -> reading.goOn(""));
+            // As when other shards are read first.
+            client.after(world.random().nextLong(2_500), () -> reading.goOn(""));
           }
         });
   }

@@ -92,7 +92,7 @@ final class Workflows {
   private final BatchRules batches;
   private final ChainRules chains = new ChainRules();
   private final ChainBackups backups;
- private final boolean disksStayFull;
+  private final boolean disksStayFull;
 
   /** The batches whose final jobs have not been seen gone. */
   private final Map<String, Plan> open = new LinkedHashMap<>();
@@ -112,7 +112,7 @@ final class Workflows {
   Workflows(World world, Cluster cluster, Scenario scenario) {
     this.world = world;
     this.cluster = cluster;
- backups = new ChainBackups(world);
+    backups = new ChainBackups(world);
     boolean isCalm = scenario.weather() == Scenario.Weather.CALM && !scenario.growing();
     batches =
         new BatchRules(isCalm, cluster.audits().history().clockToleranceNanos() / 1_000_000 + 1);
@@ -421,7 +421,8 @@ final class Workflows {
     List<String> words = List.of(new String(job.job().payload(), UTF_8).split(" "));
     String key = job.lease().key().toString();
     backups.saw(key, job.job().id(), job.job().payload());
- if (words.size() > 2) { chains.ran(words.get(2), words.get(3), Integer.parseInt(words.get(4)), job.job().id(), key);
+    if (words.size() > 2) {
+      chains.ran(words.get(2), words.get(3), Integer.parseInt(words.get(4)), job.job().id(), key);
     }
     int depth = Integer.parseInt(words.get(0));
     long seed = Long.parseLong(words.get(1));
@@ -438,7 +439,7 @@ final class Workflows {
     }
     if (world.chance(0.1)) {
       chains.mayEndOtherwise(key);
- backups.mayCancel(key);
+      backups.mayCancel(key);
       client.when(
           client.core().cancel(FINALS, job.job().id(), job.lease().key(), Caller.PATIENT),
           gone ->
@@ -460,7 +461,7 @@ final class Workflows {
     String key = job.lease().key().toString();
     String lease = Long.toString(job.lease().leaseId());
     backups.mayComplete(key);
- List<NewJob> next = new ArrayList<>();
+    List<NewJob> next = new ArrayList<>();
     for (int place = 0; place < ((seed >> 20 & 3) == 0 ? 2 : 1); place++) {
       long nextSeed = new SplittableRandom(seed + place).nextLong();
       next.add(
