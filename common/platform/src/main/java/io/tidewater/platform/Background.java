@@ -57,6 +57,19 @@ public interface Background {
     return 0;
   }
 
+  /**
+   * From 0 to 1: how much of the time since the last call the node's busiest loop has run or waited
+   * for a core.
+   */
+  default double takeBusyShare() {
+    return 0;
+  }
+
+  /** How long the calling thread has waited for a core, ever. A task may ask too. */
+  default long waitedForCoreNanos() {
+    return 0;
+  }
+
   /** For work whose failure stops the node. */
   default <T> void run(Pool pool, Task<T> task, Consumer<T> done) {
     run(

@@ -34,6 +34,7 @@ public final class Host<P extends Program> {
   private Predicate<RuntimeException> expectedStop = _ -> false;
   private List<Connection> orphaned = List.of();
   private long eventCostNanos;
+  private double slowdown = 1;
   private long beatNanos;
   private long wallOffsetMillis;
   private long clocksStoppedAtNanos = Long.MAX_VALUE;
@@ -144,6 +145,11 @@ public final class Host<P extends Program> {
     eventCostNanos = micros * 1_000;
   }
 
+  /** From now on all that has a cost takes so many times as long, as when neighbours steal CPU. */
+  public void setSlowdown(double times) {
+    slowdown = times;
+  }
+
   /**
    * From its next start, clients are read only this often, as a busy node's are. Hosts whose wall
    * clocks agree are in step.
@@ -154,7 +160,7 @@ public final class Host<P extends Program> {
 
   /** For the program to say that its work takes this much longer, while events have a cost. */
   public void spendMicros(long micros) {
-    life().processor.spend(micros * 1_000);
+    life().processor.spend((long) (micros * 1_000 * slowdown));
   }
 
   public void jumpWallClock(long millis) {
@@ -255,9 +261,10 @@ public final class Host<P extends Program> {
     private final ArrayDeque<Runnable> unread = new ArrayDeque<>();
     private final List<Connection> connections = new ArrayList<>();
     private final Beat beat = new Beat(world, beatNanos, this::endBatch);
-    private final Pools pools = new Pools(world, drive, beat, this::guarded, this::execute);
     private final Processor processor =
-        new Processor(world, () -> eventCostNanos, this::run, this::endBatch);
+        new Processor(world, () -> (long) (eventCostNanos * slowdown), this::run, this::endBatch);
+    private final Pools pools =
+        new Pools(world, drive, beat, processor, this::guarded, this::execute);
     private @Nullable P program;
     private boolean paused;
     private boolean flushDue;

@@ -16,6 +16,7 @@ final class Pools implements Background {
   private final World world;
   private final Drive drive;
   private final Beat beat;
+  private final Processor processor;
   private final Consumer<Runnable> offThread;
   private final Consumer<Runnable> onThread;
   private final ArrayDeque<Work<?>> walQueue = new ArrayDeque<>();
@@ -25,11 +26,13 @@ final class Pools implements Background {
       World world,
       Drive drive,
       Beat beat,
+      Processor processor,
       Consumer<Runnable> offThread,
       Consumer<Runnable> onThread) {
     this.world = world;
     this.drive = drive;
     this.beat = beat;
+    this.processor = processor;
     this.offThread = offThread;
     this.onThread = onThread;
   }
@@ -43,6 +46,11 @@ final class Pools implements Background {
     if (pool != Pool.WAL || walQueue.size() == 1) {
       work.start();
     }
+  }
+
+  @Override
+  public double takeBusyShare() {
+    return processor.takeBusyShare();
   }
 
   @Override

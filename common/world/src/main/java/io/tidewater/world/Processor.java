@@ -20,12 +20,15 @@ final class Processor {
   private final ArrayDeque<Runnable> round = new ArrayDeque<>();
   private boolean inRound;
   private long owedNanos;
+  private long busyNanos;
+  private long busyTakenAtNanos;
 
   Processor(World world, LongSupplier costNanos, Consumer<Runnable> program, Runnable flush) {
     this.world = world;
     this.costNanos = costNanos;
     this.program = program;
     this.flush = flush;
+    busyTakenAtNanos = world.nowNanos();
   }
 
   boolean isInRound() {
@@ -34,6 +37,13 @@ final class Processor {
 
   long lagNanos() {
     return ofClients.isEmpty() ? 0 : world.nowNanos() - ofClients.element().sinceNanos();
+  }
+
+  double takeBusyShare() {
+    double share = (double) busyNanos / Math.max(1, world.nowNanos() - busyTakenAtNanos);
+    busyNanos = 0;
+    busyTakenAtNanos = world.nowNanos();
+    return Math.min(1, share);
   }
 
   void spend(long nanos) {
@@ -74,6 +84,7 @@ final class Processor {
       flush.run();
       startRound();
     } else {
+      busyNanos += costNanos.getAsLong();
       world.afterNanos(costNanos.getAsLong(), this::payAndRunNext);
       program.accept(event);
     }
@@ -82,6 +93,7 @@ final class Processor {
   private void payAndRunNext() {
     long nanos = owedNanos;
     owedNanos = 0;
+    busyNanos += nanos;
     if (nanos == 0) {
       runNext();
     } else {

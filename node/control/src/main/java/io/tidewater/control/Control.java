@@ -89,7 +89,7 @@ public final class Control implements Component {
     deputies = new HeartbeatProxies(platform, book, cache, pacing.circles());
     arrivals = new Arrivals(platform.clock(), cache);
     probes = new LinkProbes(platform, cache);
-    var load = new LoadMeter(tiers, cache, arrivals, probes, platform.clock().monotonicMillis());
+    var load = new LoadMeter(platform, tiers, cache, arrivals, probes);
     var disk = new DiskCheck(platform, consensus::writeLagMillis);
     heartbeats =
         new Heartbeats(

@@ -72,9 +72,10 @@ public sealed interface ControlMessage extends Message {
    * @param queueIntake the same for each busy queue
    * @param dispatched what the busy queues ask of its dispatcher
    * @param arriving by queue, the workers that have just asked it where to subscribe
+   * @param busyPercent how much of the time its busiest loop runs or waits for a core
    * @param lagMicros how long a client's message waits for its threads, on average
    * @param commitMicros how long the entries that it proposes take, on average; 0 with too few. A
-   *     node that is relieved as slow gives its probes' round trip
+   *     node that has given up a lead gives its probes' round trip
    * @param newUses some queues that have had a job, though the map does not say so, and when
    */
   record Load(
@@ -82,6 +83,7 @@ public sealed interface ControlMessage extends Message {
       Map<String, Long> queueIntake,
       Map<String, QueueLoad> dispatched,
       Map<String, QueueLoad> arriving,
+      int busyPercent,
       long lagMicros,
       long commitMicros,
       @Extension(value = 972, advisory = true) @Nullable Map<String, Long> newUses) {}

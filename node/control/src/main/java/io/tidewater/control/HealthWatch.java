@@ -65,7 +65,7 @@ final class HealthWatch {
    * Returns the health of each node that reports or is silent.
    *
    * @param silent those that have missed several heartbeats
-   * @param slow those that {@link SlowNodes} relieves
+   * @param slow those that {@link RoomWatch} finds slow
    */
   Map<Integer, Health> update(
       Map<Integer, Heartbeat> reports, Set<Integer> silent, Set<Integer> slow, long nowMillis) {

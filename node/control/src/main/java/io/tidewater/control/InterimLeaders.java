@@ -11,30 +11,36 @@ import java.util.stream.Stream;
 
 /**
  * Keeps a busy cluster's shards from their preferred leaders until those can take them. A node that
- * returns, or is given more to lead, gets one shard at a time, and only while it keeps up.
+ * returns, or is given more to lead, gets one shard at a time, and only while it keeps up and
+ * has room.
  */
 final class InterimLeaders {
   private final Draft draft;
   private final Survey survey;
+  private final RoomPlan room;
   private final Topology before;
+
+  /** Otherwise a lead costs so little to move that only a lack of room keeps it from home. */
+  private final boolean isBusy;
 
   /** Nodes that are taking up a shard's lead or its jobs. */
   private final Set<Integer> occupied = new HashSet<>();
 
-  private InterimLeaders(Draft draft, Survey survey) {
+  private InterimLeaders(Draft draft, Survey survey, RoomPlan room) {
     this.draft = draft;
     this.survey = survey;
+    this.room = room;
     before = new Topology(draft.base());
+    // A new leader of the control group has only the map to tell it so.
+    isBusy = !survey.queues().isEmpty() || !draft.base().seated().isEmpty();
   }
 
   /** Follows whatever changes the preferred leaders. */
-  static void plan(Draft draft, Survey survey) {
-    var plan = new InterimLeaders(draft, survey);
+  static void plan(Draft draft, Survey survey, RoomPlan room) {
+    var plan = new InterimLeaders(draft, survey, room);
     plan.findOccupied();
-    // A new leader of the control group has only the map to tell it so.
-    boolean isBusy = !survey.queues().isEmpty() || !draft.base().seated().isEmpty();
     for (Shard shard : plan.mostUrgentFirst()) {
-      int interim = isBusy ? plan.interimFor(shard) : 0;
+      int interim = plan.interimFor(shard);
       Shard next = shard.withInterimLeader(interim);
       if (!next.equals(shard)) {
         draft.put(
@@ -75,6 +81,13 @@ final class InterimLeaders {
       return 0;
     }
     int present = old.leaderForNow();
+    int aim = room.aimFor(null, shard.firstHash(), present, preferred);
+    if (aim != preferred && canStandIn(aim, shard)) {
+      return aim;
+    }
+    if (!isBusy) {
+      return 0;
+    }
     if (survey.isAway(preferred) || draft.member(preferred).down()) {
       return Stream.concat(
               Stream.of(present, LeaderPlan.deputyOf(old, before)), shard.target().stream())

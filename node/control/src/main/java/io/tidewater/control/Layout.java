@@ -246,11 +246,18 @@ final class Layout {
   /** While a backlog grows or drains the disks have enough to do, and later it may be gone. */
   private boolean isWorthItsBytes(double share, int from, int to) {
     double load = placement.loadOf(from);
-    boolean pressed = placement.needsRoom(from) || survey.trends().lagging().contains(from);
+    boolean pressed = placement.needsRoom(from) || lacksCpu(from);
     return (pressed || survey.trends().backlog() == Survey.Backlog.STILL)
         && load + Placement.ROUNDING > (pressed ? UNEVEN_WHEN_SHORT : UNEVEN) * placement.loadOf(to)
         // Otherwise most of the bytes would only make the other node the fuller one.
         && load + Placement.ROUNDING > placement.loadOf(to) + 1.5 * share;
+  }
+
+  /** Giving up leads and seats has not helped it. A drain ends sooner if nothing is copied. */
+  private boolean lacksCpu(int node) {
+    return survey.trends().lagging().contains(node)
+        && survey.roomOf(node).isShort()
+        && survey.trends().backlog() != Survey.Backlog.DRAINING;
   }
 
   /** The least loaded that would crowd the shard's zones no more than the present one, or 0. */
@@ -263,6 +270,7 @@ final class Layout {
             each ->
                 each != node
                     && !shard.replicas().contains(each)
+                    && (loadMax == Double.MAX_VALUE || survey.roomOf(each).hasSome())
                     && placement.isRoomy(each, placement.roomFor(shard)));
     return to != 0 && placement.crowding(to, others) <= placement.crowding(node, others) ? to : 0;
   }

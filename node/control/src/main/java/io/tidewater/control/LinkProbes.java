@@ -4,12 +4,13 @@ import io.tidewater.control.ControlMessage.Echo;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * A node that has been relieved as slow commits nothing, and so would look well. It times round
+ * A node that has given up its leads commits nothing, and so would look well. It times round
  * trips to its shards' other nodes instead, which spares users' jobs the trial of a bad link.
  */
 final class LinkProbes {
@@ -30,12 +31,13 @@ final class LinkProbes {
   void tick(boolean isBehind) {
     int self = platform.self();
     ClusterMap.Member listed = cache.topology().member(self);
-    if (listed == null
-        || !(listed.isSlow() || isBehind)
-        || platform.clock().monotonicMillis() < dueAtMillis) {
+    if (listed == null || platform.clock().monotonicMillis() < dueAtMillis) {
       return;
     }
     dueAtMillis = platform.clock().monotonicMillis() + EVERY_MILLIS;
+    if (!listed.isSlow() && !isBehind && !hasGivenUpItsLeads(self)) {
+      return;
+    }
     Echo probe = new Echo(platform.clock().monotonicNanos(), /* returning= */ false);
     Stream<Integer> neighbours =
         cache.map().shards().stream()
@@ -47,6 +49,13 @@ final class LinkProbes {
         .distinct()
         .limit(PEERS_MAX)
         .forEach(node -> platform.network().send(node, probe));
+  }
+
+  private boolean hasGivenUpItsLeads(int self) {
+    List<ClusterMap.Shard> shards = cache.map().shards();
+    return cache.topology().isHandingOver()
+        && shards.stream().anyMatch(shard -> shard.preferredLeader() == self)
+        && shards.stream().noneMatch(shard -> shard.leaderForNow() == self);
   }
 
   void receive(int from, Echo echo) {

@@ -1,6 +1,8 @@
 package io.tidewater.control;
 
 import io.tidewater.platform.Activity;
+import io.tidewater.platform.Background;
+import io.tidewater.platform.Platform;
 import io.tidewater.protocol.QueueLoad;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,17 +18,20 @@ final class LoadMeter {
   private final MapCache cache;
   private final Arrivals arrivals;
   private final LinkProbes probes;
+  private final Background background;
   private long probeMicros;
+  private int busyPercent;
   private Activity last = new Activity();
   private long lastMillis = SAMPLE_MILLIS_MIN;
   private long takenAtMillis;
 
-  LoadMeter(Tiers tiers, MapCache cache, Arrivals arrivals, LinkProbes probes, long nowMillis) {
+  LoadMeter(Platform platform, Tiers tiers, MapCache cache, Arrivals arrivals, LinkProbes probes) {
+    background = platform.background();
     this.tiers = tiers;
     this.cache = cache;
     this.arrivals = arrivals;
     this.probes = probes;
-    takenAtMillis = nowMillis;
+    takenAtMillis = platform.clock().monotonicMillis();
   }
 
   /** Whether the control group should hear of it before the next heartbeat is due. */
@@ -38,6 +43,7 @@ final class LoadMeter {
     if (nowMillis - takenAtMillis >= SAMPLE_MILLIS_MIN) {
       last = tiers.takeActivity();
       probeMicros = probes.takeMicros();
+      busyPercent = (int) Math.round(100 * background.takeBusyShare());
       lastMillis = nowMillis - takenAtMillis;
       takenAtMillis = nowMillis;
     }
@@ -56,6 +62,7 @@ final class LoadMeter {
         intake,
         dispatched,
         arrivals.report(),
+        busyPercent,
         // The longer the lag, the fewer its samples.
         last.lag().micros(1),
         Math.max(last.commits().micros(SAMPLES_MIN), probeMicros),

@@ -32,7 +32,8 @@ final class Planner {
     if (!draft.hasChanges()) {
       copies.startSplits(splits.forStrainedLeaders());
     }
-    InterimLeaders.plan(draft, survey);
-    SeatPlan.plan(draft, survey);
+    RoomPlan room = new RoomPlan(draft, survey);
+    InterimLeaders.plan(draft, survey, room);
+    SeatPlan.plan(draft, survey, room);
   }
 }

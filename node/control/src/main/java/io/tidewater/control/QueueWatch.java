@@ -62,14 +62,23 @@ final class QueueWatch {
             2 * loadOf(lesson.getKey()).jobsPerSecond() < lesson.getValue().jobsPerSecond());
   }
 
-  /**
-   * Doubles the width of the queue that is most of a lagging dispatcher's work, if more nodes would
-   * help. Returns whether it did, or did so lately.
-   */
-  boolean relieve(Load lagging, Topology topology, long nowMillis) {
-    if (nowMillis - widenedAtMillis < SETTLE_MILLIS) {
-      return true;
-    }
+  /** Gives more dispatchers to a queue that leaves its own short, while other nodes have room. */
+  void widenForRoom(
+      Map<Integer, Load> reports, Map<Integer, Room> rooms, Topology topology, long nowMillis) {
+    double least = rooms.values().stream().mapToDouble(Room::load).min().orElse(0);
+    reports.forEach((node, report) -> {
+      Room room = rooms.getOrDefault(node, Room.UNMEASURED);
+      if (room.isShort()
+          && room.isSettled()
+          && room.load() >= least + Room.MARGIN
+          && nowMillis - widenedAtMillis >= SETTLE_MILLIS) {
+        widen(report, topology, nowMillis);
+      }
+    });
+  }
+
+  /** Doubles the width of the queue that is most of the dispatcher's work. */
+  private void widen(Load lagging, Topology topology, long nowMillis) {
     long all = lagging.dispatched().values().stream().mapToLong(QueueLoad::jobsPerSecond).sum();
     for (Map.Entry<String, QueueLoad> each : lagging.dispatched().entrySet()) {
       String queue = each.getKey();
@@ -82,10 +91,8 @@ final class QueueWatch {
           && (before == null || before.width() <= width)) {
         lessons.put(queue, new Lesson(2 * width, loadOf(queue).jobsPerSecond()));
         widenedAtMillis = nowMillis;
-        return true;
       }
     }
-    return false;
   }
 
   Map<String, Survey.Queue> queues(Topology topology, long nowMillis) {

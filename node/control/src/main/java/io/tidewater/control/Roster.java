@@ -4,7 +4,6 @@ import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Led;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +45,7 @@ final class Roster {
   private final Map<Integer, Entry> entries = new TreeMap<>();
   private final Map<Integer, Change> changes = new HashMap<>();
   private final QueueWatch queues;
-  private final SlowNodes slowNodes;
+  private final RoomWatch room;
   private final HealthWatch health;
   private final TrendWatch trends;
   private final Pacing pacing;
@@ -62,7 +60,7 @@ final class Roster {
     start = new Change(map.version(), nowMillis);
     membersChangedAtMillis = nowMillis;
     queues = new QueueWatch(nowMillis);
-    slowNodes = new SlowNodes(map, pacing, nowMillis);
+    room = new RoomWatch(map);
     health = new HealthWatch(map, pacing, nowMillis);
     trends = new TrendWatch(pacing);
     map.members().forEach(member -> entries.put(member.id(), new Entry(nowMillis)));
@@ -246,17 +244,11 @@ final class Roster {
       }
     }
     queues.update(loads.values(), nowMillis);
-    UnaryOperator<Set<Integer>> shortHanded =
-        relieved ->
-            map.shards().stream()
-                .map(ClusterMap.Shard::replicas)
-                .filter(team ->
-                    !responsive.keySet().containsAll(team) || !Collections.disjoint(team, relieved))
-                .flatMap(List::stream)
-                .collect(Collectors.toSet());
-    Set<Integer> slow =
-        slowNodes.update(
-            loads, shortHanded, load -> queues.relieve(load, topology, nowMillis), nowMillis);
+    long intake = loads.values().stream().mapToLong(ControlMessage.Load::intake).sum();
+    Map<String, Survey.Queue> busyQueues = queues.queues(topology, nowMillis);
+    List<Role> roles = Role.allOf(topology, busyQueues, intake);
+    Map<Integer, Room> rooms = room.update(topology, roles, heartbeats, nowMillis);
+    queues.widenForRoom(loads, rooms, topology, nowMillis);
     Set<Integer> fallenSilent = new TreeSet<>(silentMillis.keySet());
     fallenSilent.removeIf(node -> lastHeartbeat(node) == null && !hasAwaitedAll(map, nowMillis));
     Map<Integer, Integer> leaders = new TreeMap<>();
@@ -268,8 +260,10 @@ final class Roster {
         overdue,
         finishedSplits,
         calledOffSplits,
-        queues.queues(topology, nowMillis),
-        health.update(heartbeats, fallenSilent, slow, nowMillis),
+        busyQueues,
+        roles,
+        rooms,
+        health.update(heartbeats, fallenSilent, room.slow(), nowMillis),
         leaders,
         trends.update(topology, heartbeats, nowMillis),
         nowMillis - membersChangedAtMillis,

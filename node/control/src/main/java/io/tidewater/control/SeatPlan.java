@@ -30,6 +30,7 @@ final class SeatPlan {
 
   private final Draft draft;
   private final Survey survey;
+  private final RoomPlan room;
   private final Topology topology;
   private final String queue;
   private final Survey.Queue known;
@@ -41,7 +42,8 @@ final class SeatPlan {
   /** The part of the hashes that each node is being handed. */
   private final Map<Integer, Double> arriving = new HashMap<>();
 
-  private SeatPlan(Draft draft, Survey survey, Topology topology, String queue) {
+  private SeatPlan(Draft draft, Survey survey, RoomPlan room, Topology topology, String queue) {
+    this.room = room;
     this.draft = draft;
     this.survey = survey;
     this.topology = topology;
@@ -56,13 +58,13 @@ final class SeatPlan {
   }
 
   /** Follows every other part of the plan, as it seats queues on the members and shards to come. */
-  static void plan(Draft draft, Survey survey) {
+  static void plan(Draft draft, Survey survey, RoomPlan room) {
     Set<String> queues = new TreeSet<>(survey.queues().keySet());
     queues.addAll(draft.base().queueWidths().keySet());
     queues.addAll(draft.base().seated().keySet());
     if (!queues.isEmpty() && draft.base().hasFormat(ClusterMap.FORMAT_MIN)) {
       var topology = new Topology(draft.delta().applyTo(draft.base()));
-      queues.forEach(queue -> new SeatPlan(draft, survey, topology, queue).plan());
+      queues.forEach(queue -> new SeatPlan(draft, survey, room, topology, queue).plan());
     }
   }
 
@@ -141,8 +143,9 @@ final class SeatPlan {
     return isDraining ? seat : new Seat(hash, seat.dispatcher(), seat.standby());
   }
 
-  private Seat towards(Seat seat, int aim) {
+  private Seat towards(Seat seat, int home) {
     int from = seat.dispatcher();
+    int aim = able.contains(from) ? room.aimFor(queue, seat.firstHash(), from, home) : home;
     if (aim == from || seat.partner() != 0 || !mayReceive(aim, seat)) {
       return seat;
     }

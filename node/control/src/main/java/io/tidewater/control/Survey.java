@@ -4,6 +4,7 @@ import io.tidewater.protocol.ClusterMap.Duty;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
 import io.tidewater.protocol.QueueLoad;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -32,6 +33,8 @@ record Survey(
     Set<Integer> finishedSplits,
     Set<Integer> calledOffSplits,
     Map<String, Queue> queues,
+    List<Role> roles,
+    Map<Integer, Room> rooms,
     Map<Integer, Health> health,
     Map<Integer, Integer> leaders,
     Trends trends,
@@ -99,6 +102,8 @@ record Survey(
         finishedSplits,
         calledOffSplits,
         queues,
+        roles,
+        rooms,
         health,
         leaders,
         trends,
@@ -175,6 +180,10 @@ record Survey(
     return healthOf(node) == Health.AWAY;
   }
 
+  Room roomOf(int node) {
+    return rooms.getOrDefault(node, Room.UNMEASURED);
+  }
+
   Health healthOf(int node) {
     return health.getOrDefault(node, Health.WELL);
   }
@@ -210,7 +219,7 @@ record Survey(
         && healthOf(node) == Health.WELL
         && (!heir.warming() || node(holder).warming())
         && (!trends.lagging().contains(node) || trends.lagging().contains(holder))
-        && heir.lagMicros() <= 2 * Math.max(SlowNodes.LAG_MICROS_MIN, node(holder).lagMicros());
+        && heir.lagMicros() <= 2 * Math.max(TrendWatch.LAG_MICROS_MIN, node(holder).lagMicros());
   }
 
   long lagMicrosOf(int node) {

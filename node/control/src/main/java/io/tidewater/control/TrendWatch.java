@@ -17,6 +17,9 @@ import java.util.TreeSet;
 
 /** Tells what has lasted from what one heartbeat says, as copies are costly and splits final. */
 final class TrendWatch {
+  /** Below this a lag harms no one. */
+  static final long LAG_MICROS_MIN = 3_000;
+
   private static final int BACKLOG_SAMPLES = 7;
   private static final double BACKLOG_CHANGE_MIN = 0.01;
 
@@ -47,7 +50,7 @@ final class TrendWatch {
     }
     Set<Integer> lagging = new TreeSet<>();
     reports.forEach((node, report) -> {
-      if (report.load().lagMicros() > SlowNodes.LAG_MICROS_MIN) {
+      if (report.load().lagMicros() > LAG_MICROS_MIN) {
         lagging.add(node);
       }
     });

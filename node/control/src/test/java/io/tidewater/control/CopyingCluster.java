@@ -9,6 +9,7 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Duty;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.QueueLoad;
 import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +24,7 @@ import java.util.function.IntFunction;
 /** The roster and the planner in a world where shards hold bytes, and copying them takes time. */
 final class CopyingCluster {
   static final long QUOTA_BYTES = 22L << 30;
+  static final String QUEUE = "busy";
   static final long SECOND = 1_000;
   static final long MINUTE = 60_000;
 
@@ -41,6 +43,10 @@ final class CopyingCluster {
     long diskLagMillis;
 
     long probeMicros;
+
+    /** How busy it is for each 1,000 jobs a second that it leads, dispatches and follows. */
+    double cost;
+
     boolean caughtUp = true;
     long boot = 1;
 
@@ -68,6 +74,9 @@ final class CopyingCluster {
   double hotIntake;
 
   double hotBytes;
+
+  /** Whether all of {@link #intake} is in one queue, which has many workers. */
+  boolean hasBusyQueue;
 
   /** By moves and splits. What a voter catches up on is not the planner's doing. */
   double copiedBytes;
@@ -220,10 +229,29 @@ final class CopyingCluster {
     if (caughtUp) {
       voters.put(group.id(), group.target());
     }
-    int preferred = group.preferredLeader();
+    int preferred = group.leaderForNow();
     Machine leader = machine(up.contains(preferred) ? preferred : up.getFirst());
     leader.led.add(new Led(group.id(), 1, caughtUp ? group.target() : voting));
     leader.intake += forming ? 0 : share * intake + hot * hotIntake;
+  }
+
+  /** The share of its time that its work needs. The weights are not the planner's, on purpose. */
+  double demandAt(int node) {
+    double followed =
+        map.shards().stream()
+            .filter(shard -> shard.replicas().contains(node))
+            .mapToDouble(shard -> intake * Placement.shareOf(shard))
+            .sum();
+    Machine machine = machine(node);
+    return machine.cost * (0.35 * machine.intake + 0.35 * dispatchedAt(node) + 0.1 * followed) / 1e3;
+  }
+
+  double dispatchedAt(int node) {
+    return map.shards().stream()
+        .filter(_ -> hasBusyQueue)
+        .filter(shard -> topology.dispatchersOf(QUEUE, shard.firstHash()).getFirst() == node)
+        .mapToDouble(shard -> intake * Placement.shareOf(shard))
+        .sum();
   }
 
   private boolean isUp(int node) {
@@ -255,9 +283,12 @@ final class CopyingCluster {
         finished,
         new ControlMessage.Load(
             (long) machine.intake,
+            hasBusyQueue ? Map.of(QUEUE, (long) machine.intake) : Map.of(),
+            hasBusyQueue
+                ? Map.of(QUEUE, new QueueLoad((long) dispatchedAt(node), 1_000, 10_000))
+                : Map.of(),
             Map.of(),
-            Map.of(),
-            Map.of(),
+            (int) (100 * Math.min(1, demandAt(node))),
             machine.lagMicros,
             machine.probeMicros,
             null),

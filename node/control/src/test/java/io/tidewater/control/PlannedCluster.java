@@ -163,6 +163,8 @@ final class PlannedCluster {
             finished,
             Set.of(),
             queues,
+            List.of(),
+            Map.of(),
             health(),
             map.shards().stream().collect(Collectors.toMap(Shard::id, Shard::leaderForNow)),
             new Survey.Trends(

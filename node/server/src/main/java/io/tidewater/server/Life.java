@@ -122,7 +122,7 @@ final class Life implements AutoCloseable {
       ports.countHttpBy(gateway::connections);
       open(disk::closeFiles);
       RocksIndex index = open(disk.openIndex(memory.indexBytes(), settings.diskQuotaBytes()));
-      Pools pools = open(new Pools(loop, cores));
+      Pools pools = open(new Pools(loops, cores));
       var platform = new Platform(book.self(), clock, random, peers, pools, disk, index);
       node = new Node(platform, settings, book);
       node.resume(standings);

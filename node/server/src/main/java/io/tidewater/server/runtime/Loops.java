@@ -35,6 +35,7 @@ public final class Loops implements AutoCloseable {
 
   private final List<Transport> transports = new ArrayList<>();
   private final WorkerSlack slack = new WorkerSlack();
+  private final BusyMeter busy = new BusyMeter();
 
   private final Transport fromPeers;
   private final Transport toPeers;
@@ -62,7 +63,12 @@ public final class Loops implements AutoCloseable {
 
   private Transport open(String name, int threads, Supplier<Pace> paces) {
     transports.add(Transport.ofNode(name, threads, paces));
+    transports.getLast().threads().forEach(busy::watch);
     return transports.getLast();
+  }
+
+  BusyMeter busy() {
+    return busy;
   }
 
   public NodeLoop main() {

@@ -1,6 +1,7 @@
 package io.tidewater.server.runtime;
 
 import io.tidewater.platform.Background;
+import io.tidewater.platform.ThreadTimes;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -13,11 +14,16 @@ import java.util.function.Consumer;
 
 /** {@link Background} on a few threads for each pool, which exist only while there is work. */
 public final class Pools implements Background, AutoCloseable {
+  private static final ThreadLocal<ThreadTimes> TIMES =
+      ThreadLocal.withInitial(ThreadTimes::ofThisThread);
+
   private final Map<Pool, ThreadPoolExecutor> executors = new EnumMap<>(Pool.class);
   private final NodeLoop loop;
+  private final BusyMeter busy;
 
-  public Pools(NodeLoop loop, int cores) {
-    this.loop = loop;
+  public Pools(Loops loops, int cores) {
+    loop = loops.main();
+    busy = loops.busy();
     add(Pool.WAL, 1);
     add(Pool.WAL_FILES, 1);
     add(Pool.LOOKUP, Math.clamp(cores / 2, 1, 2));
@@ -69,6 +75,16 @@ public final class Pools implements Background, AutoCloseable {
   @Override
   public long takeMeanRoundNanos() {
     return loop.takeMeanRoundNanos();
+  }
+
+  @Override
+  public double takeBusyShare() {
+    return busy.takeShare();
+  }
+
+  @Override
+  public long waitedForCoreNanos() {
+    return TIMES.get().read().waitedNanos();
   }
 
   @Override

@@ -1,0 +1,37 @@
+package io.tidewater.control;
+
+/**
+ * How much more a node could do, by what it has measured.
+ *
+ * @param load from 0 to about 1: how much of the time its busiest loop runs or waits for a core. A
+ *     lag, or a slow link, counts as the load that would delay messages as much
+ * @param work that of its replicas and its {@link Role}s
+ * @param loadPerWork to expect. It is the worse of the mean and the latest, so that a rise that
+ *     meets all nodes at once shows none of them to have room
+ * @param isSettled it has had its roles for so long that its load is no jolt of taking them up
+ * @param isResting it has lately been short, and had to give up a role
+ */
+record Room(double load, double work, double loadPerWork, boolean isSettled, boolean isResting) {
+  static final Room UNMEASURED = new Room(0, 0, 0, false, false);
+
+  /** On machines of two and of four cores, enqueues slow steeply from here on. */
+  static final double SHORT = 0.75;
+
+  /** Loads that differ by less are alike, as they vary so much from one second to the next. */
+  static final double MARGIN = 0.1;
+
+  static final double AMPLE = SHORT - MARGIN;
+
+  boolean isShort() {
+    return load >= SHORT;
+  }
+
+  /** Whether it is worth copying a replica to it, which is work in itself. */
+  boolean hasSome() {
+    return !isShort() && !isResting;
+  }
+
+  double loadWith(double moreWork) {
+    return loadPerWork * (work + moreWork);
+  }
+}

@@ -1,0 +1,249 @@
+package io.tidewater.control;
+
+import io.tidewater.control.ControlMessage.Heartbeat;
+import io.tidewater.control.ControlMessage.Load;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.Topology;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.DoubleStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Works out each node's {@link Room} from its heartbeats. It averages the load for each unit of
+ * work, and not the load itself. So a role's move counts at once, and a node that only follows
+ * still shows how it would do with more. See journal/room.md.
+ */
+final class RoomWatch {
+  private static final Logger LOG = LoggerFactory.getLogger(RoomWatch.class);
+
+  private static final double MEMORY_MILLIS = 5_000;
+
+  /** A node seldom gets busier than this, however far behind it falls. */
+  private static final double FULL = 0.85;
+
+  /** A full load that has stood this long counts at once. A collection or a pause ends sooner. */
+  private static final long STANDING_MILLIS = 2_500;
+
+  private static final long SETTLE_MILLIS = 4_000;
+
+  /** The delay that counts as half a load, so that three times as much makes a node short. */
+  private static final double HALF_LOAD_MICROS = 5_000;
+
+  /** A commit that is quicker than this harms no one, however quick the others are. */
+  private static final long COMMIT_MICROS_MIN = 10_000;
+
+  private static final int TIMES_THE_USUAL_COMMIT = 4;
+
+  /** Beats, syncs and heartbeats cost a node this much of a mean node's work, whatever it holds. */
+  private static final double FIXED_SHARE = 0.5;
+
+  private static final long REST_MILLIS = 8_000;
+  private static final long RELAPSE_MILLIS = 60_000;
+  private static final int DOUBLINGS_MAX = 7;
+
+  private record Sample(long atMillis, double loadPerWork) {}
+
+  private static final class History {
+    final long boot;
+    final long sinceMillis;
+
+    /** The first is the last that is at least {@link #STANDING_MILLIS} old. */
+    final ArrayDeque<Sample> recent = new ArrayDeque<>();
+
+    double loadPerWork;
+    double work;
+    double load;
+    int roles;
+    long gainedAtMillis;
+    long settlesAtMillis;
+    boolean hasBeenReady;
+    boolean isReportedShort;
+    long gaveAtMillis = Long.MIN_VALUE / 2;
+    int relapses;
+
+    History(long boot, long nowMillis) {
+      this.boot = boot;
+      sinceMillis = nowMillis;
+      gainedAtMillis = nowMillis;
+      settlesAtMillis = nowMillis + SETTLE_MILLIS;
+    }
+
+    long restsUntilMillis() {
+      return gaveAtMillis + (REST_MILLIS << relapses);
+    }
+  }
+
+  private final Map<Integer, History> histories = new TreeMap<>();
+  private final Set<Integer> slow = new TreeSet<>();
+
+  RoomWatch(ClusterMap map) {
+    map.members().stream().filter(ClusterMap.Member::isSlow).forEach(each -> slow.add(each.id()));
+  }
+
+  /** The nodes that are short, and far worse off than most, though they have no role left. */
+  Set<Integer> slow() {
+    return Set.copyOf(slow);
+  }
+
+  /** Takes the latest heartbeat of each responsive node. */
+  Map<Integer, Room> update(
+      Topology topology, List<Role> roles, Map<Integer, Heartbeat> reports, long nowMillis) {
+    histories.keySet().retainAll(reports.keySet());
+    Map<Integer, Double> works = new HashMap<>();
+    Map<Integer, Integer> counts = new HashMap<>();
+    Set<Integer> shortHanded = new HashSet<>();
+    for (Shard shard : topology.shards()) {
+      shard.replicas().forEach(node -> works.merge(node, Placement.shareOf(shard), Double::sum));
+      if (shard.replicas().stream().anyMatch(node -> holdsUpCommits(node, reports))) {
+        shortHanded.addAll(shard.replicas());
+      }
+    }
+    for (Role role : roles) {
+      works.merge(role.holder(), role.work(), Double::sum);
+      counts.merge(role.holder(), 1, Integer::sum);
+    }
+    double allWork = topology.map().copies() + Role.LEAD_WORK + Role.SEAT_WORK;
+    double fixedWork = FIXED_SHARE * allWork / Math.max(1, topology.map().members().size());
+    double usualCommit =
+        median(
+            reports.values().stream()
+                .map(Heartbeat::load)
+                .filter(load -> load.intake() > 0)
+                .mapToDouble(Load::commitMicros));
+    double harmless = Math.max(COMMIT_MICROS_MIN, TIMES_THE_USUAL_COMMIT * usualCommit);
+    reports.forEach((node, report) -> {
+      boolean showsLink = usualCommit > 0 && !shortHanded.contains(node);
+      double linkLoad = showsLink ? loadOfDelay(report.load().commitMicros() - harmless) : 0;
+      History history = historyOf(node, report, nowMillis);
+      countRoles(history, counts.getOrDefault(node, 0), nowMillis);
+      double work = fixedWork + works.getOrDefault(node, 0.0);
+      add(history, Math.max(cpuLoadOf(report.load()), linkLoad), work, nowMillis);
+      history.work = work;
+      history.load = history.loadPerWork * work;
+      history.hasBeenReady |= report.ready() && !report.warming();
+      logChange(node, history, report.load(), nowMillis >= history.settlesAtMillis);
+    });
+    return rooms(works.keySet(), nowMillis);
+  }
+
+  private Map<Integer, Room> rooms(Set<Integer> atWork, long nowMillis) {
+    List<History> working = atWork.stream().map(histories::get).filter(Objects::nonNull).toList();
+    double usualLoad = median(working.stream().mapToDouble(each -> each.load));
+    double usualPerWork = median(working.stream().mapToDouble(each -> each.loadPerWork));
+    slow.retainAll(histories.keySet());
+    Map<Integer, Room> rooms = new TreeMap<>();
+    histories.forEach((node, history) -> {
+      boolean isSettled = nowMillis >= history.settlesAtMillis;
+      boolean isResting = nowMillis < history.restsUntilMillis();
+      double bar = Math.max(Room.SHORT, usualLoad + 2 * Room.MARGIN);
+      if (isSettled && history.hasBeenReady && history.roles == 0 && history.load >= bar) {
+        if (slow.add(node)) {
+          gave(history, nowMillis);
+        }
+      } else if (isSettled && !isResting && history.load <= Math.max(Room.AMPLE, usualLoad)) {
+        slow.remove(node);
+      }
+      double own = Math.max(history.loadPerWork, history.recent.getLast().loadPerWork());
+      // An idle node does not show what work would cost it.
+      double perWork = atWork.contains(node) ? own : Math.max(own, usualPerWork);
+      rooms.put(node, new Room(history.load, history.work, perWork, isSettled, isResting));
+    });
+    return rooms;
+  }
+
+  private History historyOf(int node, Heartbeat report, long nowMillis) {
+    return histories.compute(
+        node,
+        (_, old) ->
+            old != null && old.boot == report.boot() ? old : new History(report.boot(), nowMillis));
+  }
+
+  private static void countRoles(History history, int roles, long nowMillis) {
+    if (roles > history.roles) {
+      history.gainedAtMillis = nowMillis;
+      // What a failover forces on a node that has lately been short can go again at once.
+      boolean wasShort = nowMillis - history.restsUntilMillis() < RELAPSE_MILLIS;
+      history.settlesAtMillis = wasShort ? history.settlesAtMillis : nowMillis + SETTLE_MILLIS;
+    } else if (roles < history.roles && history.load >= Room.SHORT) {
+      gave(history, nowMillis);
+    }
+    history.roles = roles;
+  }
+
+  /** A node that has to give up again what it has lately taken rests twice as long. */
+  private static void gave(History history, long nowMillis) {
+    if (history.gainedAtMillis > history.gaveAtMillis) {
+      boolean isSoon = nowMillis - history.restsUntilMillis() < RELAPSE_MILLIS;
+      history.relapses = isSoon ? Math.min(history.relapses + 1, DOUBLINGS_MAX) : 0;
+    }
+    history.gaveAtMillis = nowMillis;
+  }
+
+  private static void add(History history, double load, double work, long nowMillis) {
+    double loadPerWork = load / work;
+    ArrayDeque<Sample> recent = history.recent;
+    long elapsed = recent.isEmpty() ? 0 : nowMillis - recent.getLast().atMillis();
+    double memory = Math.min(MEMORY_MILLIS, (double) (nowMillis - history.sinceMillis));
+    double weight = elapsed >= memory ? 1 : elapsed / memory;
+    history.loadPerWork += weight * (loadPerWork - history.loadPerWork);
+    recent.add(new Sample(nowMillis, loadPerWork));
+    Sample old = null;
+    while (nowMillis - recent.getFirst().atMillis() >= STANDING_MILLIS) {
+      old = recent.removeFirst();
+    }
+    if (old != null) {
+      recent.addFirst(old);
+      double standing = recent.stream().mapToDouble(Sample::loadPerWork).min().orElseThrow();
+      if (standing * work >= FULL) {
+        history.loadPerWork = Math.max(history.loadPerWork, standing);
+      }
+    }
+  }
+
+  private static void logChange(int node, History history, Load load, boolean isSettled) {
+    // It is the measure that counts here, and not what a role's move is expected to do to it.
+    double measured = Math.max(history.load, cpuLoadOf(load));
+    boolean isShort = history.isReportedShort ? measured >= Room.AMPLE : history.load >= Room.SHORT;
+    if (isShort != history.isReportedShort && history.hasBeenReady && isSettled) {
+      history.isReportedShort = isShort;
+      LOG.info(
+          "Node {} {}: it is {}% busy, lags {} ms and commits in {} ms",
+          node,
+          isShort ? "is short of room" : "has room again",
+          load.busyPercent(),
+          load.lagMicros() / 1_000,
+          load.commitMicros() / 1_000);
+    }
+  }
+
+  /** Its neighbours' commit times then say nothing of their own links. */
+  private static boolean holdsUpCommits(int node, Map<Integer, Heartbeat> reports) {
+    Heartbeat report = reports.get(node);
+    return report == null || cpuLoadOf(report.load()) >= Room.AMPLE;
+  }
+
+  /** Only the lag shows a process that is frozen now and then, or a machine without statistics. */
+  private static double cpuLoadOf(Load load) {
+    return Math.max(load.busyPercent() / 100.0, loadOfDelay((double) load.lagMicros()));
+  }
+
+  /** As in a simple queue, whose delay grows with load / (1 - load). */
+  private static double loadOfDelay(double micros) {
+    return micros <= 0 ? 0 : micros / (micros + HALF_LOAD_MICROS);
+  }
+
+  private static double median(DoubleStream figures) {
+    double[] sorted = figures.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+  }
+}
