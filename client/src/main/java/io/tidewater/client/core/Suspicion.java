@@ -27,6 +27,9 @@ final class Suspicion {
   /** A node that is behind beats within a second of each message that it reads. */
   private static final long BEAT_TRUSTED_MILLIS = 2_000;
 
+  /** For so long after a node has turned out to be only busy, its witnesses may well be too. */
+  private static final long OVERLOAD_MILLIS = 10_000;
+
   private final Peer suspect;
   private final Cluster cluster;
   private final Scheduler.Alarm nextRound;
@@ -35,6 +38,7 @@ final class Suspicion {
   private boolean vouchedFor;
   private long pauseMillis;
   private long wayOpenUntilMillis = Long.MIN_VALUE;
+  private long busyUntilMillis = Long.MIN_VALUE;
   private int witnessTurn;
 
   Suspicion(Peer suspect, Cluster cluster) {
@@ -66,6 +70,9 @@ final class Suspicion {
   }
 
   void drop() {
+    if (isRaised() && suspect.health() == Peer.Health.UP) {
+      busyUntilMillis = cluster.scheduler.now() + OVERLOAD_MILLIS;
+    }
     sinceMillis = Scheduler.NEVER;
     vouchedFor = false;
     wayOpenUntilMillis = Long.MIN_VALUE;
@@ -103,6 +110,10 @@ final class Suspicion {
       // The proxy may be what has failed, and the direct way may have opened long ago.
       suspect.tryThrough(null);
     }
+    if (check != null && check.deservesPatience()) {
+      nextRound.ringWithin(PAUSE_MILLIS_MIN);
+      return;
+    }
     witnessTurn += check == null ? 0 : 1;
     forgetCheck();
     Peer witness = suspect.id == 0 ? null : cluster.helpers.pick(suspect, witnessTurn);
@@ -131,10 +142,20 @@ final class Suspicion {
   /** Patient, or a witness that is as busy would be suspected in its turn, and so on. */
   private final class Check extends Call {
     private final Peer witness;
+    private final boolean neededDial;
+    private final long askedAtMillis = cluster.scheduler.now();
 
     Check(Peer witness) {
       super(Kind.PATIENT);
       this.witness = witness;
+      neededDial = !witness.isConnected();
+    }
+
+    /** Whether the witness seems busy and not gone, so that dialling the next would only add work. */
+    boolean deservesPatience() {
+      long now = cluster.scheduler.now();
+      return now - askedAtMillis < PAUSE_MILLIS_MAX
+          && (now < busyUntilMillis || (neededDial && witness.isConnected()));
     }
 
     @Override

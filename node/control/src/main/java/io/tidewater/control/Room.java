@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import java.util.stream.DoubleStream;
+
 /**
  * How much more a node could do, by what it has measured.
  *
@@ -21,6 +23,12 @@ record Room(double load, double work, double loadPerWork, boolean isSettled, boo
   static final double MARGIN = 0.1;
 
   static final double AMPLE = SHORT - MARGIN;
+
+  /** 0 for none. */
+  static double median(DoubleStream figures) {
+    double[] sorted = figures.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+  }
 
   boolean isShort() {
     return load >= SHORT;

@@ -32,6 +32,7 @@ final class RoomPlan {
 
   private final Draft draft;
   private final Survey survey;
+  private final double usualLoad;
   private final Map<Key, Role> roles = new HashMap<>();
   private final Map<Key, Integer> takers = new HashMap<>();
 
@@ -41,6 +42,7 @@ final class RoomPlan {
   RoomPlan(Draft draft, Survey survey) {
     this.draft = draft;
     this.survey = survey;
+    usualLoad = Room.median(survey.rooms().values().stream().mapToDouble(Room::load));
     survey.roles().forEach(role -> roles.put(new Key(role), role));
     survey.roles().stream()
         .filter(role -> roomOf(role.holder()).isShort() && roomOf(role.holder()).isSettled())
@@ -91,7 +93,9 @@ final class RoomPlan {
     if (role.work() == 0 || taken.contains(role.holder())) {
       return 0;
     }
-    double bar = Math.min(1, roomOf(role.holder()).load()) - Room.MARGIN;
+    double load = roomOf(role.holder()).load();
+    // Where most are as busy, a node that looks a little better will not for long.
+    double bar = load >= usualLoad + Room.MARGIN ? load - Room.MARGIN : Room.AMPLE;
     return candidatesFor(role)
         .filter(member -> member.takesWork() && !member.isSlow())
         .map(Member::id)

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.DoubleStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,7 +114,7 @@ final class RoomWatch {
     double allWork = topology.map().copies() + Role.LEAD_WORK + Role.SEAT_WORK;
     double fixedWork = FIXED_SHARE * allWork / Math.max(1, topology.map().members().size());
     double usualCommit =
-        median(
+        Room.median(
             reports.values().stream()
                 .map(Heartbeat::load)
                 .filter(load -> load.intake() > 0)
@@ -127,9 +126,11 @@ final class RoomWatch {
       History history = historyOf(node, report, nowMillis);
       countRoles(history, counts.getOrDefault(node, 0), nowMillis);
       double work = fixedWork + works.getOrDefault(node, 0.0);
-      add(history, Math.max(cpuLoadOf(report.load()), linkLoad), work, nowMillis);
+      double latest = Math.max(cpuLoadOf(report.load()), linkLoad);
+      add(history, latest, work, nowMillis);
       history.work = work;
-      history.load = history.loadPerWork * work;
+      // A load that has passed is no reason to move anything.
+      history.load = Math.min(history.loadPerWork * work, latest);
       history.hasBeenReady |= report.ready() && !report.warming();
       logChange(node, history, report.load(), nowMillis >= history.settlesAtMillis);
     });
@@ -138,8 +139,8 @@ final class RoomWatch {
 
   private Map<Integer, Room> rooms(Set<Integer> atWork, long nowMillis) {
     List<History> working = atWork.stream().map(histories::get).filter(Objects::nonNull).toList();
-    double usualLoad = median(working.stream().mapToDouble(each -> each.load));
-    double usualPerWork = median(working.stream().mapToDouble(each -> each.loadPerWork));
+    double usualLoad = Room.median(working.stream().mapToDouble(each -> each.load));
+    double usualPerWork = Room.median(working.stream().mapToDouble(each -> each.loadPerWork));
     slow.retainAll(histories.keySet());
     Map<Integer, Room> rooms = new TreeMap<>();
     histories.forEach((node, history) -> {
@@ -212,7 +213,7 @@ final class RoomWatch {
 
   private static void logChange(int node, History history, Load load, boolean isSettled) {
     // It is the measure that counts here, and not what a role's move is expected to do to it.
-    double measured = Math.max(history.load, cpuLoadOf(load));
+    double measured = Math.max(history.loadPerWork * history.work, cpuLoadOf(load));
     boolean isShort = history.isReportedShort ? measured >= Room.AMPLE : history.load >= Room.SHORT;
     if (isShort != history.isReportedShort && history.hasBeenReady && isSettled) {
       history.isReportedShort = isShort;
@@ -242,8 +243,4 @@ final class RoomWatch {
     return micros <= 0 ? 0 : micros / (micros + HALF_LOAD_MICROS);
   }
 
-  private static double median(DoubleStream figures) {
-    double[] sorted = figures.sorted().toArray();
-    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
-  }
 }
