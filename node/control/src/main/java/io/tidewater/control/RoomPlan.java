@@ -65,9 +65,11 @@ final class RoomPlan {
     if (role != null && taker != null && role.holder() == holder) {
       return taker;
     }
-    double load = roomOf(home).loadWith(role == null ? 0 : role.work());
-    boolean hasRoom = load <= Math.max(Room.AMPLE, roomOf(holder).load());
-    return hasRoom && !roomOf(home).isResting() ? home : holder;
+    double load = Math.min(1, roomOf(home).loadWith(role == null ? 0 : role.work()));
+    Room held = roomOf(holder);
+    // At home a role costs least, and that counts most where all are busy.
+    double bar = held.isShort() ? Math.max(held.load(), usualLoad + Room.MARGIN / 2) : held.load();
+    return load <= Math.max(Room.AMPLE, bar) && !roomOf(home).isResting() ? home : holder;
   }
 
   /** The largest goes first. One that is not at home counts twice. */

@@ -43,8 +43,8 @@ final class RoomWatch {
 
   private static final int TIMES_THE_USUAL_COMMIT = 4;
 
-  /** Beats, syncs and heartbeats cost a node this much of a mean node's work, whatever it holds. */
-  private static final double FIXED_SHARE = 0.5;
+  /** Beats, syncs and heartbeats cost a node as much as a mean node's work, whatever it holds. */
+  private static final double FIXED_SHARE = 1;
 
   private static final long REST_MILLIS = 8_000;
   private static final long RELAPSE_MILLIS = 60_000;
