@@ -45,6 +45,11 @@ public final class Governor {
   private static final double GROWTH_HALVES_IN_SECONDS = 0.1;
   private static final double GROWTH_DOUBLES_IN_SECONDS = 0.25;
 
+  private static final double GROWTH_HEADROOM = 4;
+
+  /** Senders that were held, or had no leader, would otherwise all be let in at once. */
+  private static final long CREDIT_LINGERS_NANOS = 5_000_000_000L;
+
   /** Of the jobs that finish. It is where the search for spare CPU starts from. */
   private static final double GROWTH_SHARE_MIN = 0.02;
 
@@ -104,6 +109,7 @@ public final class Governor {
   private long windowShrinksFromNanos;
 
   private boolean needsCredit;
+  private long neededAtNanos;
   private double credit;
 
   /** How fast the backlog may grow while jobs need credit, with the CPU that is left. */
@@ -220,8 +226,12 @@ public final class Governor {
       credit = steady.finished * BURST_SECONDS;
     }
     if (needsCredit) {
+      boolean isUsed = credit <= 0;
+      neededAtNanos = isShort || isUsed ? readAtNanos : neededAtNanos;
+      // A limit that is not used must not grow, as when the node has just lost its leads.
+      boolean grows = isUsed || growthPerSecond < GROWTH_HEADROOM * steady.saved;
       double doublings =
-          seconds / (isShort ? -GROWTH_HALVES_IN_SECONDS : GROWTH_DOUBLES_IN_SECONDS);
+          isShort ? -seconds / GROWTH_HALVES_IN_SECONDS : grows ? seconds / GROWTH_DOUBLES_IN_SECONDS : 0;
       growthPerSecond =
           Math.max(
               growthPerSecond * Math.pow(2, Math.min(1, doublings)),
@@ -233,7 +243,7 @@ public final class Governor {
           Math.min(
               credit + earned + growthPerSecond * seconds,
               (steady.finished + growthPerSecond) * BURST_SECONDS);
-      needsCredit = isShort || credit <= 0 || growthPerSecond < 4 * steady.saved;
+      needsCredit = readAtNanos - neededAtNanos < CREDIT_LINGERS_NANOS;
     }
   }
 
