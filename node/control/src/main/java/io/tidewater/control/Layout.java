@@ -256,7 +256,6 @@ final class Layout {
   /** Giving up leads and seats has not helped it. A drain ends sooner if nothing is copied. */
   private boolean lacksCpu(int node) {
     return survey.trends().lagging().contains(node)
-        && survey.roomOf(node).isShort()
         && survey.trends().backlog() != Survey.Backlog.DRAINING;
   }
 

@@ -265,7 +265,7 @@ final class Roster {
         rooms,
         health.update(heartbeats, fallenSilent, room.slow(), nowMillis),
         leaders,
-        trends.update(topology, heartbeats, nowMillis),
+        trends.update(topology, heartbeats, rooms, nowMillis),
         nowMillis - membersChangedAtMillis,
         nowMillis - start.atMillis(),
         pacing);

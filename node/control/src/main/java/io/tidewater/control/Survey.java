@@ -43,6 +43,9 @@ record Survey(
     Pacing pacing) {
   private static final long WARM_UP_MILLIS_MAX = 30_000;
 
+  /** Below this a lag harms no one. */
+  private static final long LAG_MICROS_MIN = 3_000;
+
   /**
    * A node as it describes itself.
    *
@@ -79,7 +82,7 @@ record Survey(
    * What has lasted.
    *
    * @param intake jobs a second that the shards take in, as far as they spread over the hashes
-   * @param lagging nodes whose threads do not keep up
+   * @param lagging nodes that are short of {@link Room}, whatever roles they could give up
    * @param sinceOutageMillis since many nodes were last silent together
    */
   record Trends(double intake, Set<Integer> lagging, Backlog backlog, long sinceOutageMillis) {}
@@ -218,8 +221,7 @@ record Survey(
         && !heir.settling()
         && healthOf(node) == Health.WELL
         && (!heir.warming() || node(holder).warming())
-        && (!trends.lagging().contains(node) || trends.lagging().contains(holder))
-        && heir.lagMicros() <= 2 * Math.max(TrendWatch.LAG_MICROS_MIN, node(holder).lagMicros());
+        && heir.lagMicros() <= 2 * Math.max(LAG_MICROS_MIN, node(holder).lagMicros());
   }
 
   long lagMicrosOf(int node) {

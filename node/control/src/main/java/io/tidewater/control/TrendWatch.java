@@ -17,9 +17,6 @@ import java.util.TreeSet;
 
 /** Tells what has lasted from what one heartbeat says, as copies are costly and splits final. */
 final class TrendWatch {
-  /** Below this a lag harms no one. */
-  static final long LAG_MICROS_MIN = 3_000;
-
   private static final int BACKLOG_SAMPLES = 7;
   private static final double BACKLOG_CHANGE_MIN = 0.01;
 
@@ -44,13 +41,13 @@ final class TrendWatch {
   }
 
   /** Takes the latest heartbeat of each responsive node. */
-  Survey.Trends update(Topology topology, Map<Integer, Heartbeat> reports, long nowMillis) {
+  Survey.Trends update(Topology topology, Map<Integer, Heartbeat> reports, Map<Integer, Room> rooms, long nowMillis) {
     if (isMassOutage(topology.map(), reports.keySet())) {
       outageAtMillis = nowMillis;
     }
     Set<Integer> lagging = new TreeSet<>();
-    reports.forEach((node, report) -> {
-      if (report.load().lagMicros() > LAG_MICROS_MIN) {
+    rooms.forEach((node, room) -> {
+      if (room.isShort()) {
         lagging.add(node);
       }
     });

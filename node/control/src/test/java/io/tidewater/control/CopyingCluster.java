@@ -75,8 +75,11 @@ final class CopyingCluster {
 
   double hotBytes;
 
-  /** Whether all of {@link #intake} is in one queue, which has many workers. */
+  /** Whether all of {@link #intake} is in one queue. */
   boolean hasBusyQueue;
+
+  /** Of that queue, for each node. */
+  long workers = 1_000;
 
   /** By moves and splits. What a voter catches up on is not the planner's doing. */
   double copiedBytes;
@@ -89,7 +92,7 @@ final class CopyingCluster {
   private final IntFunction<String> zones;
   private final Map<Integer, List<Integer>> voters = new HashMap<>();
   private final Map<Integer, Double> sizes = new HashMap<>();
-  private final Roster roster;
+  private Roster roster;
   private Topology topology;
   private long busyAtMillis;
 
@@ -130,6 +133,10 @@ final class CopyingCluster {
     Draft draft = new Draft(map);
     nodes.forEach(node -> draft.put(draft.member(node).with(duty, draft.member(node).down()), ""));
     commit(draft);
+  }
+
+  void replaceControlLeader() {
+    roster = new Roster(map, Pacing.DEFAULT, nowMillis);
   }
 
   void resetCounts() {
@@ -285,7 +292,7 @@ final class CopyingCluster {
             (long) machine.intake,
             hasBusyQueue ? Map.of(QUEUE, (long) machine.intake) : Map.of(),
             hasBusyQueue
-                ? Map.of(QUEUE, new QueueLoad((long) dispatchedAt(node), 1_000, 10_000))
+                ? Map.of(QUEUE, new QueueLoad((long) dispatchedAt(node), workers, 10 * workers))
                 : Map.of(),
             Map.of(),
             (int) (100 * Math.min(1, demandAt(node))),

@@ -151,6 +151,19 @@ class RoomTest {
     assertThat(cluster.moves + cluster.splits).isZero();
   }
 
+  @Test
+  void aQueueWidensForItsDispatchersSakeAndANewControlLeaderKeepsItSo() {
+    cluster.workers = 1;
+    cluster.run(5 * MINUTE);
+    assertThat(new Topology(cluster.map).widthOf(QUEUE)).isGreaterThan(1);
+    assertThat(busiest()).isLessThan(Room.SHORT);
+
+    changes.clear();
+    cluster.replaceControlLeader();
+    cluster.run(5 * MINUTE);
+    assertThat(changes).isEmpty();
+  }
+
   private void setCosts(double cost) {
     cluster.machines.values().forEach(machine -> machine.cost = cost);
   }
