@@ -17,12 +17,13 @@ record Room(double load, double work, double loadPerWork, boolean isSettled, boo
   static final Room UNMEASURED = new Room(0, 0, 0, false, false);
 
   /** On machines of two and of four cores, enqueues slow steeply from here on. */
-  static final double SHORT = 0.75;
+  static final double SHORT = 0.8;
 
   /** Loads that differ by less are alike, as they vary so much from one second to the next. */
   static final double MARGIN = 0.1;
 
-  static final double AMPLE = SHORT - MARGIN;
+  /** A move costs healthy jobs a second or two, so this is well away from a reason for the next. */
+  static final double AMPLE = 0.65;
 
   /** 0 for none. */
   static double median(DoubleStream figures) {

@@ -33,9 +33,10 @@ final class RoomWatch {
   /** A full load that has stood this long counts at once. A collection or a pause ends sooner. */
   private static final long STANDING_MILLIS = 2_500;
 
-  private static final long SETTLE_MILLIS = 4_000;
+  /** A move would only prolong the jolt of a failover, or of the last move. */
+  private static final long SETTLE_MILLIS = 6_000;
 
-  /** The delay that counts as half a load, so that three times as much makes a node short. */
+  /** The delay that counts as half a load, so that four times as much makes a node short. */
   private static final double HALF_LOAD_MICROS = 5_000;
 
   /** A commit that is quicker than this harms no one, however quick the others are. */
@@ -46,9 +47,9 @@ final class RoomWatch {
   /** Beats, syncs and heartbeats cost a node as much as a mean node's work, whatever it holds. */
   private static final double FIXED_SHARE = 1;
 
-  private static final long REST_MILLIS = 8_000;
-  private static final long RELAPSE_MILLIS = 60_000;
-  private static final int DOUBLINGS_MAX = 7;
+  private static final long REST_MILLIS = 30_000;
+  private static final long RELAPSE_MILLIS = 120_000;
+  private static final int DOUBLINGS_MAX = 5;
 
   private record Sample(long atMillis, double loadPerWork) {}
 
@@ -64,7 +65,6 @@ final class RoomWatch {
     double load;
     int roles;
     long gainedAtMillis;
-    long settlesAtMillis;
     boolean hasBeenReady;
     boolean isReportedShort;
     long gaveAtMillis = Long.MIN_VALUE / 2;
@@ -74,7 +74,10 @@ final class RoomWatch {
       this.boot = boot;
       sinceMillis = nowMillis;
       gainedAtMillis = nowMillis;
-      settlesAtMillis = nowMillis + SETTLE_MILLIS;
+    }
+
+    boolean isSettled(long nowMillis) {
+      return nowMillis - gainedAtMillis >= SETTLE_MILLIS;
     }
 
     long restsUntilMillis() {
@@ -132,7 +135,7 @@ final class RoomWatch {
       // A load that has passed is no reason to move anything.
       history.load = Math.min(history.loadPerWork * work, latest);
       history.hasBeenReady |= report.ready() && !report.warming();
-      logChange(node, history, report.load(), nowMillis >= history.settlesAtMillis);
+      logChange(node, history, report.load(), history.isSettled(nowMillis));
     });
     return rooms(works.keySet(), nowMillis);
   }
@@ -144,7 +147,7 @@ final class RoomWatch {
     slow.retainAll(histories.keySet());
     Map<Integer, Room> rooms = new TreeMap<>();
     histories.forEach((node, history) -> {
-      boolean isSettled = nowMillis >= history.settlesAtMillis;
+      boolean isSettled = history.isSettled(nowMillis);
       boolean isResting = nowMillis < history.restsUntilMillis();
       double bar = Math.max(Room.SHORT, usualLoad + 2 * Room.MARGIN);
       if (isSettled && history.hasBeenReady && history.roles == 0 && history.load >= bar) {
@@ -172,9 +175,6 @@ final class RoomWatch {
   private static void countRoles(History history, int roles, long nowMillis) {
     if (roles > history.roles) {
       history.gainedAtMillis = nowMillis;
-      // What a failover forces on a node that has lately been short can go again at once.
-      boolean wasShort = nowMillis - history.restsUntilMillis() < RELAPSE_MILLIS;
-      history.settlesAtMillis = wasShort ? history.settlesAtMillis : nowMillis + SETTLE_MILLIS;
     } else if (roles < history.roles && history.load >= Room.SHORT) {
       gave(history, nowMillis);
     }

@@ -155,7 +155,7 @@ class CostlyCopiesTest {
     cluster.settle();
     assertThat(cluster.splits).isZero();
 
-    cluster.machines.values().forEach(machine -> machine.lagMicros = 20_000);
+    cluster.machines.values().forEach(machine -> machine.lagMicros = 30_000);
     cluster.settle();
     assertThat(cluster.splits).isPositive();
   }

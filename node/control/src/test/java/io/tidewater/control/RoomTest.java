@@ -40,7 +40,7 @@ class RoomTest {
     cluster.machine(1).cost = 1.3;
     cluster.run(10 * SECOND);
     assertThat(busiest()).isLessThan(Room.SHORT + Room.MARGIN);
-    cluster.run(20 * SECOND);
+    cluster.run(MINUTE);
     assertThat(busiest()).isLessThan(Room.SHORT);
 
     changes.clear();
