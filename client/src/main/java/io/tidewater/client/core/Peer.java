@@ -517,7 +517,8 @@ final class Peer {
     }
     if (wasUsed || !closeIdleChannels()) {
       upkeep.ringWithin(UPKEEP_MILLIS);
-      if (!general.isIdle()) {
+      // Workers that started together come here together, and those at work need not ask.
+      if (!general.isIdle() && scheduler.now() - quietSinceMillis >= LINGER_MILLIS) {
         probeIfQuiet();
       }
       if (mayGoDirect()) {
