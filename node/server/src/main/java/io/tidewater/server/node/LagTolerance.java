@@ -12,7 +12,7 @@ import java.util.Arrays;
  * with slots to spare.
  */
 final class LagTolerance {
-  private static final long ANY = Long.MAX_VALUE;
+  static final long ANY = Long.MAX_VALUE;
   private static final long REVIEW_MILLIS = 500;
   private static final double SLOT_TIME_SHARE = 0.25;
   private static final double MILLIS_MIN = 20;
@@ -39,7 +39,7 @@ final class LagTolerance {
     reviewedAtMillis = clock.monotonicMillis();
   }
 
-  /** For a node with no dispatcher, which cannot know how long jobs run. */
+  /** For a node whose jobs are dispatched elsewhere, so that it cannot know how long jobs run. */
   static long nanosOfSlowJobs() {
     return SLOW_SLOTS_MILLIS_MAX * 1_000_000;
   }

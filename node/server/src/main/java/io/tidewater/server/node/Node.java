@@ -322,9 +322,10 @@ public final class Node implements Side {
   }
 
   private long lagNanosBorne() {
-    return settings.dispatch() || !governor.seesJobsFinish()
-        ? dispatcher.lagNanosBorne()
-        : LagTolerance.nanosOfSlowJobs();
+    long nanos = dispatcher.lagNanosBorne();
+    return nanos == LagTolerance.ANY && governor.seesJobsFinish()
+        ? LagTolerance.nanosOfSlowJobs()
+        : nanos;
   }
 
   private void govern() {
