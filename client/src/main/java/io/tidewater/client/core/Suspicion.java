@@ -151,7 +151,9 @@ final class Suspicion {
       neededDial = !witness.isConnected();
     }
 
-    /** Whether the witness seems busy and not gone, so that dialling the next would only add work. */
+    /**
+     * Whether the witness seems busy and not gone, so that dialling the next would only add work.
+     */
     boolean deservesPatience() {
       long now = cluster.scheduler.now();
       return now - askedAtMillis < PAUSE_MILLIS_MAX

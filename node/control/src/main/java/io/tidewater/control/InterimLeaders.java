@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Keeps a busy cluster's shards from their preferred leaders until those can take them. A node that
- * returns, or is given more to lead, gets one shard at a time, and only while it keeps up and
- * has room.
+ * returns, or is given more to lead, gets one shard at a time, and only while it keeps up and has
+ * room.
  */
 final class InterimLeaders {
   private final Draft draft;

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * A node that has given up its leads commits nothing, and so would look well. It times round
- * trips to its shards' other nodes instead, which spares users' jobs the trial of a bad link.
+ * A node that has given up its leads commits nothing, and so would look well. It times round trips
+ * to its shards' other nodes instead, which spares users' jobs the trial of a bad link.
  */
 final class LinkProbes {
   private static final long EVERY_MILLIS = 50;

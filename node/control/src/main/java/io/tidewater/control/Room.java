@@ -10,7 +10,7 @@ import java.util.stream.DoubleStream;
  * @param work that of its replicas and its {@link Role}s
  * @param loadPerWork to expect. It is the worse of the mean and the latest, so that a rise that
  *     meets all nodes at once shows none of them to have room
- * @param isSettled it has had its roles for so long that its load is no jolt of taking them up
+ * @param isSettled its load is no jolt of taking up a role, nor part of an overload of all
  * @param isResting it has lately been short, and had to give up a role
  */
 record Room(double load, double work, double loadPerWork, boolean isSettled, boolean isResting) {

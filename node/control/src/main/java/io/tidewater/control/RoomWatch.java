@@ -47,6 +47,9 @@ final class RoomWatch {
   /** Beats, syncs and heartbeats cost a node as much as a mean node's work, whatever it holds. */
   private static final double FIXED_SHARE = 1;
 
+  /** With most nodes at this load, one that seems to have room only has its senders held back. */
+  private static final double OVERLOAD = 0.95;
+
   private static final long REST_MILLIS = 30_000;
   private static final long RELAPSE_MILLIS = 120_000;
   private static final int DOUBLINGS_MAX = 5;
@@ -87,6 +90,7 @@ final class RoomWatch {
 
   private final Map<Integer, History> histories = new TreeMap<>();
   private final Set<Integer> slow = new TreeSet<>();
+  private long overloadedAtMillis = Long.MIN_VALUE / 2;
 
   RoomWatch(ClusterMap map) {
     map.members().stream().filter(ClusterMap.Member::isSlow).forEach(each -> slow.add(each.id()));
@@ -144,10 +148,13 @@ final class RoomWatch {
     List<History> working = atWork.stream().map(histories::get).filter(Objects::nonNull).toList();
     double usualLoad = Room.median(working.stream().mapToDouble(each -> each.load));
     double usualPerWork = Room.median(working.stream().mapToDouble(each -> each.loadPerWork));
+    overloadedAtMillis = usualLoad >= OVERLOAD ? nowMillis : overloadedAtMillis;
+    // Backlogs are then worked off at full load, and some sooner than others.
+    boolean isRecovering = nowMillis - overloadedAtMillis < REST_MILLIS;
     slow.retainAll(histories.keySet());
     Map<Integer, Room> rooms = new TreeMap<>();
     histories.forEach((node, history) -> {
-      boolean isSettled = history.isSettled(nowMillis);
+      boolean isSettled = history.isSettled(nowMillis) && !isRecovering;
       boolean isResting = nowMillis < history.restsUntilMillis();
       double bar = Math.max(Room.SHORT, usualLoad + 2 * Room.MARGIN);
       if (isSettled && history.hasBeenReady && history.roles == 0 && history.load >= bar) {
@@ -242,5 +249,4 @@ final class RoomWatch {
   private static double loadOfDelay(double micros) {
     return micros <= 0 ? 0 : micros / (micros + HALF_LOAD_MICROS);
   }
-
 }

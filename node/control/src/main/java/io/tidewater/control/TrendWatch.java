@@ -41,7 +41,11 @@ final class TrendWatch {
   }
 
   /** Takes the latest heartbeat of each responsive node. */
-  Survey.Trends update(Topology topology, Map<Integer, Heartbeat> reports, Map<Integer, Room> rooms, long nowMillis) {
+  Survey.Trends update(
+      Topology topology,
+      Map<Integer, Heartbeat> reports,
+      Map<Integer, Room> rooms,
+      long nowMillis) {
     if (isMassOutage(topology.map(), reports.keySet())) {
       outageAtMillis = nowMillis;
     }

@@ -250,7 +250,9 @@ final class CopyingCluster {
             .mapToDouble(shard -> intake * Placement.shareOf(shard))
             .sum();
     Machine machine = machine(node);
-    return machine.cost * (0.35 * machine.intake + 0.35 * dispatchedAt(node) + 0.1 * followed) / 1e3;
+    return machine.cost
+        * (0.35 * machine.intake + 0.35 * dispatchedAt(node) + 0.1 * followed)
+        / 1e3;
   }
 
   double dispatchedAt(int node) {

@@ -231,7 +231,9 @@ public final class Governor {
       // A limit that is not used must not grow, as when the node has just lost its leads.
       boolean grows = isUsed || growthPerSecond < GROWTH_HEADROOM * steady.saved;
       double doublings =
-          isShort ? -seconds / GROWTH_HALVES_IN_SECONDS : grows ? seconds / GROWTH_DOUBLES_IN_SECONDS : 0;
+          isShort
+              ? -seconds / GROWTH_HALVES_IN_SECONDS
+              : grows ? seconds / GROWTH_DOUBLES_IN_SECONDS : 0;
       growthPerSecond =
           Math.max(
               growthPerSecond * Math.pow(2, Math.min(1, doublings)),
