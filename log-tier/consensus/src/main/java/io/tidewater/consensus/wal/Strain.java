@@ -3,6 +3,7 @@ package io.tidewater.consensus.wal;
 import io.tidewater.protocol.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Tells when the disk is the limit: its writes are slow for long enough to reach the enqueues' p99.
@@ -25,22 +26,28 @@ public final class Strain {
   private static final long HOLD_NANOS_MAX = 16 * HOLD_NANOS_MIN;
 
   private final Clock clock;
+  private final LongSupplier waitedForCoreNanos;
+  private long lastWaitedNanos;
+  private long waitReadAtNanos;
   private long lastEndNanos;
   private long excessNanos;
   private long holdNanos;
   private volatile long strainedUntilNanos;
   private final AtomicLong slowWrites = new AtomicLong();
 
-  Strain(Clock clock) {
+  /** {@code waitedForCoreNanos} is the writer's total, and is read on its thread. */
+  Strain(Clock clock, LongSupplier waitedForCoreNanos) {
     this.clock = clock;
+    this.waitedForCoreNanos = waitedForCoreNanos;
     lastEndNanos = clock.monotonicNanos();
+    waitReadAtNanos = lastEndNanos;
     strainedUntilNanos = lastEndNanos;
   }
 
   /** A write has just been synced. It may have waited for the one before, which does not count. */
   void wrote(long askedAtNanos) {
     long now = clock.monotonicNanos();
-    long tookNanos = now - Math.max(askedAtNanos, lastEndNanos);
+    long tookNanos = now - Math.max(askedAtNanos, lastEndNanos) - takeWaitForCore(now);
     excessNanos = Math.max(0, excessNanos - (now - lastEndNanos) / TOLERATED_PARTS);
     lastEndNanos = now;
     if (tookNanos < SLOW_NANOS) {
@@ -56,6 +63,20 @@ public final class Strain {
       }
       strainedUntilNanos = now + holdNanos;
     }
+  }
+
+  /**
+   * A writer that waits for a core is no sign of a slow disk. A reading takes some microseconds, so
+   * there is one after each slow write, and otherwise only now and then.
+   */
+  private long takeWaitForCore(long now) {
+    if (now - waitReadAtNanos < SLOW_NANOS) {
+      return 0;
+    }
+    long before = lastWaitedNanos;
+    lastWaitedNanos = waitedForCoreNanos.getAsLong();
+    waitReadAtNanos = now;
+    return lastWaitedNanos - before;
   }
 
   public boolean isStrained() {

@@ -64,7 +64,7 @@ public final class Wal {
   public Wal(Platform platform, RunningTime time, long bytesMax) throws IOException {
     this.platform = platform;
     this.time = time;
-    strain = new Strain(platform.clock());
+    strain = new Strain(platform.clock(), platform.background()::waitedForCoreNanos);
     ring = new Ring(platform.disk(), bytesMax);
     space = new SpaceWatch(platform, time, ring, this::changed);
     WalRecovery recovery = new WalRecovery(platform.disk(), ring.bytesMin());
