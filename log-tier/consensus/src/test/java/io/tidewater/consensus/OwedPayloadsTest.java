@@ -40,22 +40,6 @@ class OwedPayloadsTest {
   }
 
   @Seeds
-  void aFastBacklogIsPutOffBeforeAnyWriteIsSlow(long seed) {
-    Cluster cluster = underLoad(seed, 3, 300);
-    cluster.machine(3, 1).paying = false;
-    cluster.startLoad(1, 400_000);
-    cluster.await("node 3 owes", () -> cluster.machine(3, 1).lacksPayloads(), 5_000);
-    long last = cluster.history(1).last();
-    int putOff = cluster.machine(3, 1).owedCount();
-    cluster.world.runFor(500);
-    long saved = cluster.history(1).last() - last;
-    assertThat(cluster.replica(3).strain().isStrained()).isFalse();
-    assertThat((long) cluster.machine(3, 1).owedCount() - putOff).isGreaterThan(saved * 3 / 4);
-    assertThat(cluster.replica(3).mayOwePayloads()).isTrue();
-    assertThat(fewestCopies(cluster, last)).isEqualTo(2);
-  }
-
-  @Seeds
   void oneLongWriteIsNoReason(long seed) {
     Cluster cluster = underLoad(seed, 3, 300);
     cluster.host(3).drive().setLatencyMicros(200_000);

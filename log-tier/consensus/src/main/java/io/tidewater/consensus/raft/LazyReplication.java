@@ -8,7 +8,6 @@ import io.tidewater.platform.Component;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /**
  * Lets the followers that a commit does not need lag behind a busy log. Most jobs have finished by
@@ -33,7 +32,7 @@ final class LazyReplication {
 
   private static final long LATE_SLACK_NANOS = 3_000_000;
 
-  /** A spare that puts payloads off is called on later, as whole entries may slow its disk. */
+  /** A strained spare is worth calling on only for more than its own slow writes would cost. */
   private static final long STRAINED_SLACK_NANOS = 20_000_000;
 
   private static final long LATE_NANOS_MAX = 100_000_000;
@@ -54,7 +53,6 @@ final class LazyReplication {
   private final RaftNode host;
   private final GroupStore store;
   private final ArrayDeque<Applied> recent = new ArrayDeque<>();
-  private final FastBacklog backlog = new FastBacklog();
   private final RoundTrip ownWrites;
   private final Comparator<Progress> neededFirst;
   private long timedThrough;
@@ -65,15 +63,9 @@ final class LazyReplication {
   private long pausedUntilMillis;
   private long thickUntilMillis = Long.MIN_VALUE / 2;
   private boolean holding;
-  private boolean hadSpareThatPutsOff;
+  private boolean hadStrainedSpare;
   private int heldTicks;
-
-  /** Those of the held ticks since the first entry had aged. */
-  private int sendingTicks;
-
-  private long weighedThrough;
   private long wholeBytes;
-  private long unfinishedBytes;
   private long keptBytes;
   private long restMillis = REST_MILLIS_MIN;
 
@@ -94,7 +86,7 @@ final class LazyReplication {
   }
 
   void tick() {
-    endRestIfPuttingOff();
+    endRestIfStrained();
     if (store.applied() > (recent.isEmpty() ? agedIndex : recent.getLast().index)) {
       recent.add(new Applied(store.applied(), host.now()));
     }
@@ -103,7 +95,6 @@ final class LazyReplication {
     }
     if (holding) {
       replica.markDirty();
-      sendingTicks += wholeBytes > 0 ? 1 : 0;
       if (++heldTicks >= TICKS_PER_WEIGHING && wholeBytes > 0) {
         weighSaving();
       }
@@ -111,21 +102,13 @@ final class LazyReplication {
   }
 
   /** The saving was weighed while no payload could be put off. */
-  private void endRestIfPuttingOff() {
-    boolean hasSpareThatPutsOff = anySpare(this::wouldPutOff);
-    if (hasSpareThatPutsOff && !hadSpareThatPutsOff) {
+  private void endRestIfStrained() {
+    boolean hasStrainedSpare =
+        leadership.peers().stream().anyMatch(peer -> peer.health().isStrained() && isSpare(peer));
+    if (hasStrainedSpare && !hadStrainedSpare) {
       pausedUntilMillis = 0;
     }
-    hadSpareThatPutsOff = hasSpareThatPutsOff;
-  }
-
-  /** Whether the follower's disk is to be spared payloads, if it is a spare. */
-  boolean wouldPutOff(Progress peer) {
-    return peer.health().isStrained() || backlog.putsCopiesOff(host.now());
-  }
-
-  private boolean anySpare(Predicate<Progress> test) {
-    return leadership.peers().stream().anyMatch(peer -> test.test(peer) && isSpare(peer));
+    hadStrainedSpare = hasStrainedSpare;
   }
 
   private boolean isAged(Applied applied) {
@@ -190,12 +173,10 @@ final class LazyReplication {
 
   /** An applied proposal, less what later entries have undone and what the follower puts off. */
   Entry abridge(Progress peer, long index, Entry entry) {
-    Entry unfinished = replica.applier().abridge(entry);
-    Entry abridged = leadership.payloadCopies().cutIfDue(peer, index, unfinished);
-    if (holding && index > weighedThrough) {
-      weighedThrough = index;
+    Entry abridged =
+        leadership.payloadCopies().cutIfDue(peer, index, replica.applier().abridge(entry));
+    if (holding) {
       wholeBytes += entry.data().length;
-      unfinishedBytes += unfinished.data().length;
       keptBytes += abridged.data().length;
     }
     return abridged;
@@ -203,11 +184,6 @@ final class LazyReplication {
 
   /** Under a backlog jobs do not finish in time, and the spare copy would be late for nothing. */
   private void weighSaving() {
-    backlog.measured(
-        unfinishedBytes,
-        sendingTicks * Component.TICK_MILLIS,
-        anySpare(peer -> peer.health().isStrained()),
-        host.now());
     if (isThick() && keptBytes > wholeBytes * 7 / 8) {
       pausedUntilMillis = host.now() + restMillis;
       restMillis = Math.min(2 * restMillis, REST_MILLIS_MAX);
@@ -215,10 +191,8 @@ final class LazyReplication {
       restMillis = REST_MILLIS_MIN;
     }
     wholeBytes = 0;
-    unfinishedBytes = 0;
     keptBytes = 0;
     heldTicks = 0;
-    sendingTicks = 0;
   }
 
   private boolean isWorthwhile() {
@@ -265,7 +239,7 @@ final class LazyReplication {
     long waitedNanos = ownWrites.waitedNanos();
     for (Progress peer : leadership.peers()) {
       if (isSpare(peer)) {
-        long slackNanos = wouldPutOff(peer) ? STRAINED_SLACK_NANOS : LATE_SLACK_NANOS;
+        long slackNanos = peer.health().isStrained() ? STRAINED_SLACK_NANOS : LATE_SLACK_NANOS;
         limitNanos = Math.min(limitNanos, 2 * peer.roundTrip().usualNanos() + slackNanos);
         spareNanos = Math.min(spareNanos, TimeUnit.MILLISECONDS.toNanos(peer.writeMillis()));
       } else if (isVoter(peer)) {

@@ -6,11 +6,11 @@ import io.tidewater.consensus.state.Membership;
 import java.util.function.IntPredicate;
 
 /**
- * A leader's count of who holds the payloads. A spare follower whose disk is strained, or may soon
- * be, is sent entries <i>cut</i>, without their payloads, and owes those to its machine. It stays a
- * whole voter, since it has every entry. An entry is cut only while a majority of other voters is
- * known to have it on disk and to lack no payload, so the copies that a commit promises are never
- * the ones put off.
+ * A leader's count of who holds the payloads. A spare follower whose disk is strained is sent
+ * entries <i>cut</i>, without their payloads, and owes those to its machine. It stays a whole
+ * voter, since it has every entry. An entry is cut only while a majority of other voters is known
+ * to have it on disk and to lack no payload, so the copies that a commit promises are never the
+ * ones put off.
  */
 final class PayloadCopies {
   private final Replica replica;
@@ -29,7 +29,7 @@ final class PayloadCopies {
   Entry cutIfDue(Progress peer, long index, Entry entry) {
     LazyReplication lazy = leadership.lazyReplication();
     boolean isDue =
-        lazy.wouldPutOff(peer)
+        peer.health().isStrained()
             && peer.health().room() == Room.AVAILABLE
             && lazy.wasThick()
             && lazy.isSpare(peer)

@@ -298,7 +298,7 @@ final class Progress {
 
   /** One that has no debt and is about to have none need not know. */
   private boolean mayOwe() {
-    return (owesPayloads() || leadership.lazyReplication().wouldPutOff(this))
+    return (owesPayloads() || health.isStrained())
         && leadership.payloadCopies().areOnMajorityWithout(node);
   }
 
