@@ -182,7 +182,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Who decides where a queue is dispatched, and how is that handed over? | [seats](seats.md) |
 | What do a kill, a return and a join cost healthy jobs? | [hand-over](hand-over.md) |
 | Where does a worker go, and how wide is a queue? | [placing-workers](placing-workers.md) |
-| How is work taken off a slow node? | [relieving-slow-nodes](relieving-slow-nodes.md) |
+| How is work taken off a slow node? | [room](room.md), which replaces [relieving-slow-nodes](relieving-slow-nodes.md) |
 | When is a node that still answers replaced? | [sick-nodes](sick-nodes.md) |
 | How is a leader elected on slow disks? | [slow-votes](slow-votes.md) |
 | What if nobody reads the log? | [unread-log](unread-log.md) |

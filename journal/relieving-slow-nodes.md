@@ -1,5 +1,7 @@
 # Taking work off a slow node
 
+[room.md](room.md) has replaced these rules. The probes and the shards' number remain.
+
 ## The problem
 
 Every producer that gives its own IDs enqueues to every shard, so one slow node in thirty is 3% of all jobs, and sets the 99th percentile. On 30 virtual machines four nodes had 86% of the slow enqueues, and all four

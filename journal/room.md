@@ -54,11 +54,20 @@ Placing alone can therefore bring every phase to the knee or under it, but the z
 | A taker can be judged by its mean | When all nodes got busy at once, those whose load had stood gave roles to those whose mean was still rising. A taker now goes by the worse of its mean and its latest, and a giver by the better |
 | Moves are cheap, so a rest of 8 s will do, and a node that was short may pass on at once what a failover forces on it | So it is in the simulator. See the real machines below |
 | A role goes home only if that lowers the higher load | Where all were at 80%, seats stayed for good where a widening had left them, two on some nodes and none on others. `PastCapacityTest` then made 1,535 dials. A home that is no worse than most now takes them |
+| Where all are full, a node that is not has room | It only had its senders held, or had finished its backlog first. Twelve simulated nodes moved roles all through the recovery, and one was called slow. Nothing is now given up until 30 s after the median load was last 95% |
 | The fixed part is half of a mean node's work | The same test: a node with no seat was already at 76% |
 
 ## Results
 
-SIMRESULTS
+Nine simulated nodes took 2,700 jobs/s, and one of them was slowed 2.5 times. Each column is one seed, and its figures are the 99th percentiles of jobs' waits in each 5 s, in ms. The new rules were those before the last tuning, which is told below.
+
+| | f3b1ad308 | Room |
+|---|---|---|
+| The first 10 s | 43, 42 | 47, 37 |
+| A zone is cut off: its first 5 s, and the longest wait | 364; 1,231 | 400; 1,466 |
+| The rest of the cut | 36 to 51 | 8 to 9 |
+
+With no starved node it was 4 ms. `StarvedNodeTest` has a harder case on six nodes, and asks for under 50 ms. With giving up roles switched off it had 573.
 
 On real processes, `scripts/small-nodes --quick --faults ''` had three nodes of one core each, and three burners on the first node's core from the 35th second. That is one run each, of f3b1ad308 and of the first version of this design.
 
@@ -79,7 +88,7 @@ The eight-minute incident ran once with 078c51e7 and once with the first version
 | Room, first version | 141; 3,829 | 460; 5,497 | 251; 2,382 | 382; 5,056 | 727; 2,840 | 75; 905 | 125; 1,360 |
 
 **That missed the aim of 3 s three times.** The 3.8 s began before any move, and ended with one. But the planner moved roles within the first seconds of the kill and of the cut, and other moves of seats were followed by waits of 1 to 2 s.
-Several leads went home after 9 s, and one left at 79% with a lag of 2 ms. So a node is now short at 80% and not 75, gives up nothing for 6 s after any gain, and rests for 30 s.
+Several leads went home after 9 s, and one left at 79% with a lag of 2 ms. So a node is now short at 80% and not 75, gives up nothing for 6 s after any gain, and rests for 30 s. **Those rules have not run on real machines.**
 
 ## Copies and splits
 
@@ -96,9 +105,10 @@ It now takes a node that stays short after giving up its roles, and no drain und
 |---|---|---|
 | A witness was as busy as the suspect, so after 300 ms each client dialled the next, and each question added to the load | A client keeps to a witness for up to 1.2 s if it has just answered a dial, or if the suspect was lately only busy | Three nodes: 984, 820 and 911 dials fell to 182, 190 and 166 |
 | A node that had lost its lead saved nothing, so the governor lifted its limit. When it led again, every waiting sender came in at once, and it lost the lead again | The limit rises only while it is used, and stays for 5 s | Twelve nodes: a team had no leader for 8 s, with 1,423 dials and 3,521 jobs/s. Afterwards 566 and 4,146 |
+| A leader whose seat had gone elsewhere saw no job end at its own dispatcher, and so bore any lag | It bears 250 ms, like a node that only keeps the log | Twelve nodes: 1,652 dials and 3,307 jobs/s became 1,130 and 3,725. With no moves in the overload, 436 and 4,207 |
 | Workers that started together all probed their node together, every 30 s | Only after 3 s of quiet | Three nodes: a stall of 70 ms went, and the capacity that the test finds rose from 720 to 792 |
 
-Seed 1 still ends with an enqueue p99 of 23 ms against a limit of 25, as it is then offered 360 jobs/s where the other seeds get 186.
+Three other seeds of twelve nodes made 390 to 492 dials. Seed 1 of three nodes still ended with an enqueue p99 of 23 ms against a limit of 25, as it is then offered 360 jobs/s where the other seeds get 186.
 
 **Why swamped dispatchers did not widen their queue again** ([seats.md](seats.md#a-new-control-leader-narrowed-a-queue-that-was-draining)) is known only by reading. Widening was a step of relief, which asked for four times the median lag of the leaders. It now asks only that the dispatcher is short and that some node is better off.
 
@@ -110,4 +120,5 @@ Seed 1 still ends with an enqueue p99 of 23 ms against a limit of 25, as it is t
 - The width stays. It also keeps enough slots at each dispatcher, and spreads a crowd of workers before any load shows.
 - A failover goes to the deputy, however short that is. The role leaves it again after 6 s.
 - A dispatcher that is short holds back the leaders that it replicates, and not those of the seats that it has taken.
-- The compiler's bursts on nodes of four cores, and the cost of summing types for `stats`, are untouched.
+- While most nodes are in overload, one that joins gets no seats for their sake.
+- The compiler's bursts on nodes of four cores, and the cost of summing types for `stats`, are untouched. On three of six real servers `PerMethodTrapLimit=0` showed no clear gain: 0.14 to 0.29 of a core for the compiler against 0.17 to 0.36, and 0.52 for the log's thread against 0.48.
