@@ -47,6 +47,28 @@ Each session waits for a commit, on a core that has just got half as much work a
 
 In one return, enqueues took 670 ms while the node caught up, as its leaders' entries awaited a majority. That was not traced.
 
+## Before and after
+
+Seeds 1 to 3, with the two builds in turn and four cores for the load. The machine's load average was about 70, and those four cores were not ours alone. The later build has many other changes too.
+
+| The longest healthy wait, ms | 078c51e76 | f7468e22a | Aim |
+|---|---|---|---|
+| A kill | 1,080, 1,150, 1,580 | 2,400, 1,250, 1,650; then 1,410 and 923 on seeds 4 and 5 | 1,500 |
+| Its return | 1,050, 635, 495 | 743, 542, 562 | 500 |
+| A stop, the start after it, and a drain; one run | | 589, 507, 144 | 500 |
+
+**So the script shows no gain at a kill, and only the drain met its aim.** The traced builds had 959 and 1,110 ms at the kill, and 571 and 459 at the return. Before the reserve grew ahead, a restart of two nodes in turn had 571, 837, 485 and 769, and a drain of one of four 618.
+Six nodes on disks, in one run on a noisy host, had 1,580 and 614.
+
+None of the runs in the table was traced. What their lines for each second show:
+
+- In the runs of 1,650 and 1,250 only the group with long handlers passed 1,030 ms, and the 1,650 came within a second of the kill. That job was therefore due well before it, when no healthy job waited 100 ms.
+  We infer a rerun. The script counts every start of a first attempt, and a job that began in the dispatcher's last second runs again as one. Such a job shows up to 1 s more than the start lease's 820 ms, so the script's floor is about 1.8 s whenever one occurs.
+- In the run of 2,400, completions fell to a quarter for a second while enqueues stayed under 230 ms. Runs with one core for the load looked just so, and this one had a wait of 400 ms before any fault. A cause in the product is not ruled out.
+  The new suspect is that each subscription now [waits for a round of clocks](bugs/paused-dispatcher-starts-cancelled-job.md), and workers that move open many.
+
+The next step is five traced runs on idle cores, with reruns counted apart.
+
 ## What seats did not replace
 
 Four mechanisms were to go with [the seats](seats.md). By reading, and by their own earlier measurements, each still does what seats do not. None was tried without.
