@@ -42,6 +42,7 @@ They now have a tenth of dispatch memory to themselves, and push out only one an
 | Add up the runs in the spills' tables of tenants | With a million tenants that is a row a job, and it says nothing of jobs with a status |
 | **Count when asked: every hot job, and at most 512 rows of slots** | Enqueues pay nothing, and a small backlog is exact. A row has 128 consecutive jobs of one lane, so a rare type is not lost among the others |
 
+A shard at first left out tenants with no job waiting there, so their failing jobs were missing from sums that were marked exact. The browser test showed it in one run of two, as generated IDs keep to one shard.
 Shards know tenants by number, so each reads one job's record for each tenant that it names.
 
 ## Measured

@@ -88,6 +88,7 @@ final class TopTenants {
             sum.failing(),
             isSampled || cutListsWithIt.getOrDefault(key, 0) < cutLists));
     return sums.values().stream()
+        .filter(sum -> query.sizeOf(sum) > 0)
         .sorted(
             Comparator.comparingLong(query::sizeOf)
                 .reversed()

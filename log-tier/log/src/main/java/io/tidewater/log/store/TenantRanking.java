@@ -51,7 +51,8 @@ public final class TenantRanking {
   /**
    * The largest tenants, in no order.
    *
-   * @param unlisted no tenant that is left out has more jobs than this, by the query's measure
+   * @param unlisted no tenant that is left out has more jobs than this, by the query's measure. It
+   *     is 0 only if none is left out
    */
   public record Ranked(List<TenantCount> tenants, long unlisted, boolean isSampled) {}
 
@@ -236,8 +237,9 @@ public final class TenantRanking {
     PriorityQueue<Tally> largest = new PriorityQueue<>(order);
     long unlisted = 0;
     for (Tally tally : tallies.values()) {
-      if (sizeOf(tally) > unlisted && largest.add(tally) && largest.size() > count) {
-        unlisted = sizeOf(largest.remove());
+      // One with no job by this measure may rank at another shard, and needs its other figure.
+      if (largest.add(tally) && largest.size() > count) {
+        unlisted = Math.max(1, sizeOf(largest.remove()));
       }
     }
     name(new ArrayDeque<>(largest), new ArrayList<>(), unlisted);
@@ -272,7 +274,7 @@ public final class TenantRanking {
                         new TenantCount(
                             job.queue(), tenant, tally.waiting, tally.failing, isSampled));
                   } else {
-                    lost = Math.max(lost, sizeOf(tally));
+                    lost = Math.max(lost, Math.max(1, sizeOf(tally)));
                   }
                 }
                 long bound = Math.max(unlisted, lost);

@@ -194,6 +194,9 @@ final class TenantLimitTest {
     cluster.spillAll();
 
     assertThat(top("", true)).containsExactly(Map.entry("broken", 3L), Map.entry("unlucky", 1L));
+    assertThat(top("", false))
+        .as("a shard tells of one that only fails there")
+        .containsExactly(Map.entry("broken", 50L), Map.entry("unlucky", 0L));
     Selection broken =
         new Selection(SmallCluster.QUEUE, "", 0, Long.MAX_VALUE, List.of()).ofTenant("broken");
     assertThat(
