@@ -104,3 +104,10 @@ At scale 1 the new build is about a tenth dearer on most threads, and the genera
 The loop and the dispatcher together are 28 of a calm job's 109 µs. A quarter off the whole would take all of both.
 
 With 40,000 types one node's dispatcher took 15 µs a job against 10, on full cores. It spent 14% reviewing waiting types, 9% in `Prefetcher.unblock` and 3% on the census. Those decide who runs, and their cost is unchanged.
+
+`many-types.json` then ran whole on a quiet 32-core machine, on disk, in turn with 18d105af and on three seeds. 93f9752a has the changes of [long-rounds](long-rounds.md) among many others. **It is still dearer, and has the worse tail in each pair.**
+
+| | Passed | Enqueue p99, ms | µs a job |
+|---|---|---|---|
+| 93f9752a | 2 of 3 | **30.7**, 18.5, 21.1 | 204, 168, 171 |
+| 18d105af | 3 of 3 | 24.6, 17.4, 18.0 | 190, 161, 154 |
