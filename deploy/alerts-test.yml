@@ -38,6 +38,19 @@ tests:
           - {labels: '{alertname="TidewaterCopiesOwed",severity="warning"}', value: 1}
       - {expr: *firing, eval_time: 25m, exp_samples: []}
 
+  - name: a standby loses its primary for ten minutes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x20}
+      - {series: 'tidewater_mirror_lag_seconds{instance="a"}', values: 1x4 60+60x9 1x5}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TidewaterMirrorBehind",severity="warning"}', value: 1}
+      - {expr: *firing, eval_time: 18m, exp_samples: []}
+
   - name: one node is down
     interval: 1m
     input_series:

@@ -101,6 +101,14 @@ groups:
           summary: "{{ $labels.instance }} has put off writing payloads for over 15 minutes, as its disk is the limit"
           runbook: docs/operating/runbooks.md#tidewatercopiesowed
 
+      - alert: TidewaterMirrorBehind
+        expr: max(tidewater_mirror_lag_seconds) > 30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The standby is over 30 seconds behind its primary, or has no whole copy
+          runbook: docs/operating/runbooks.md#tidewatermirrorbehind
+
       - alert: TidewaterDiskFilling
         expr: >
           predict_linear(tidewater_disk_room_bytes[15m], 3600) < 0

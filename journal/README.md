@@ -36,6 +36,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How are jobs got back from a damaged replica? | [salvage](salvage.md) |
 | How does a full disk still drain? | [full-disk](full-disk.md) |
 | What is a backup? | [backup](backup.md) |
+| How does a cluster survive the loss of its region? | [standby](standby.md) |
 | What if one clock is wrong? | [cluster-time](cluster-time.md) |
 | What if every clock is stepped, or a machine is paused? | [steady-cluster-time](steady-cluster-time.md) |
 | What becomes of a job on a disk that turns up? | [salvaged-dead-letters](salvaged-dead-letters.md) |

@@ -251,6 +251,11 @@ public final class Admin {
     return new Backups(engine, this);
   }
 
+  /** For a standby cluster. */
+  public Mirror mirror() {
+    return new Mirror(this);
+  }
+
   /** The members and shards, as a node has them now. */
   public Topology topology() {
     return engine.await(async::topology);

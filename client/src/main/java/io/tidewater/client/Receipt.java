@@ -1,7 +1,7 @@
 package io.tidewater.client;
 
 import io.tidewater.client.core.Failure;
-import io.tidewater.protocol.ClosedForRestore;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.EnqueueResult;
 import org.jspecify.annotations.Nullable;
 
@@ -78,9 +78,9 @@ public record Receipt(
       case NOT_SAVED ->
           switch (code) {
             case Failure.QUOTA_EXHAUSTED -> EnqueueResult.Status.QUOTA_EXHAUSTED;
-            case Failure.UNAVAILABLE, Failure.CLOSED, ClosedForRestore.CODE ->
-                EnqueueResult.Status.UNKNOWN;
-            default -> EnqueueResult.Status.INVALID;
+            case Failure.UNAVAILABLE, Failure.CLOSED -> EnqueueResult.Status.UNKNOWN;
+            default ->
+                Closure.hasCode(code) ? EnqueueResult.Status.UNKNOWN : EnqueueResult.Status.INVALID;
           };
     };
   }

@@ -154,6 +154,11 @@ public final class Tidewater implements AutoCloseable {
     engine.run(() -> engine.core().giveUp(code, reason));
   }
 
+  /** For Tidewater's own nodes: makes a call on the client's thread. */
+  public <T> CompletableFuture<T> call(Function<ClientCore, CompletableFuture<T>> call) {
+    return engine.call(call);
+  }
+
   private CompletableFuture<Receipt> hooked(
       JobRequest job, Function<NewJob, CompletableFuture<Receipt>> send) {
     return enqueueHook == null

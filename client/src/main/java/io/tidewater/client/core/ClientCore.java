@@ -331,6 +331,11 @@ public final class ClientCore {
     return new SweepRun(sweeps, sweep, cursor);
   }
 
+  /** For a standby's shard. */
+  public CompletableFuture<ShardReply.Pulled> pull(ShardRequest.Pull request) {
+    return followUps.ask(ShardReply.Pulled.class, request.firstHash(), Caller.PATIENT, request::to);
+  }
+
   /** See {@link ShardRequest.ListTicks}. */
   public CompletableFuture<ShardReply.TickPage> listTicks(
       long firstHash, long lastHash, @Nullable Map<String, Long> afterMillis, long throughMillis) {

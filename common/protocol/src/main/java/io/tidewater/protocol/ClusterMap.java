@@ -155,7 +155,7 @@ public record ClusterMap(
     return groups;
   }
 
-  /** Whether every hash has a shard, which holds for good once the cluster is founded. */
+  /** Whether every hash has a shard, which holds once the cluster, or a standby, is founded. */
   public boolean coversAllHashes() {
     long covered = -1;
     for (Shard shard : shards) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * where they change; the small parts of the map come whole.
  *
  * @param version of the map that results
- * @param shards new or changed; a shard that owns hashes never goes away
+ * @param shards new or changed; a shard that owns hashes goes away only as a standby starts
  * @param policies new or changed; {@link Policy#EMPTY} deletes one
  * @param removed members that leave for good
  * @param usedQueues those that are new; a time of 0 deletes one
@@ -122,6 +122,12 @@ public record MapDelta(
   }
 
   private List<ClusterMap.Shard> shardsAfter(ClusterMap map) {
+    if (!map.shards().isEmpty()
+        && map.shards().get(0).firstHash() == 0
+        && forming.stream().anyMatch(group -> group.shard().firstHash() == 0)) {
+      // No split takes the lowest hash, so a standby is founding its shards anew.
+      return List.of();
+    }
     if (shards.isEmpty()) {
       return map.shards();
     }

@@ -1,5 +1,6 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.mirror.ShardCopy;
 import io.tidewater.protocol.wire.Extension;
 import java.util.HashMap;
 import java.util.List;
@@ -126,7 +127,8 @@ public record NodeStats(
       @Extension(value = 541, advisory = true) @Nullable Long lastHash,
       @Extension(value = 857, advisory = true) @Nullable Finished finished,
       @Extension(value = 2332, advisory = true) @Nullable Boolean countsLag,
-      @Extension(value = 5304, advisory = true) @Nullable Debt debt) {
+      @Extension(value = 5304, advisory = true) @Nullable Debt debt,
+      @Extension(value = 6203, advisory = true) @Nullable ShardCopy mirror) {
     public Replica(
         int shard,
         boolean leading,
@@ -135,7 +137,20 @@ public record NodeStats(
         long unfinished,
         long dead,
         String trouble) {
-      this(shard, leading, leader, term, unfinished, dead, trouble, null, null, null, null, null);
+      this(
+          shard,
+          leading,
+          leader,
+          term,
+          unfinished,
+          dead,
+          trouble,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null);
     }
 
     /** The jobs whose payloads it has put off writing. */

@@ -42,6 +42,7 @@ import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.mirror.Primary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ public final class LogTier implements Component {
 
   private Policies policies = new Policies(new Topology(ClusterMap.NONE));
   private Activity activity = new Activity();
+  private Primary primary = Primary.OUT_OF_REACH;
 
   /** The part of a quota that goes to the write-ahead log. */
   public static long walBytesFor(long quotaBytes) {
@@ -127,11 +129,18 @@ public final class LogTier implements Component {
             new ScrubPace(platform.clock()),
             finished,
             salvage);
-    context = new Replica.Context(platform, sizes, quota, () -> policies, new Histogram(), relays);
+    context =
+        new Replica.Context(
+            platform, sizes, quota, () -> policies, new Histogram(), relays, () -> primary);
     unopened = storage.recover(salvage.neededCheckpoints());
     for (ShardStore store : unopened.values()) {
       Provenance.noteEditsPastLog(store, consensus);
     }
+  }
+
+  /** How its shards reach the primary, should the cluster be a standby. */
+  public void mirrorThrough(Primary way) {
+    primary = way;
   }
 
   public Group open(int shard) {

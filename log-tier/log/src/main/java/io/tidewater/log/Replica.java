@@ -16,6 +16,7 @@ import io.tidewater.log.copy.SplitImport;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.limits.StoppedIssuer;
+import io.tidewater.log.mirror.StandbyShard;
 import io.tidewater.log.salvage.LostFinishes;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.Debt;
@@ -25,6 +26,7 @@ import io.tidewater.log.store.checkpoint.Checkpointer;
 import io.tidewater.log.store.checkpoint.LogFirst;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.LogEntry;
+import io.tidewater.log.store.entry.Mirrored;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -35,6 +37,9 @@ import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.mirror.Mirroring;
+import io.tidewater.protocol.mirror.Primary;
+import io.tidewater.protocol.mirror.ShardCopy;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -61,7 +66,8 @@ final class Replica implements StateMachine {
       Quota quota,
       Supplier<Policies> policies,
       Histogram enqueueTimes,
-      Function<ShardLeader, ShardLeader.Listener> relays) {}
+      Function<ShardLeader, ShardLeader.Listener> relays,
+      Supplier<Primary> primary) {}
 
   private final int shard;
   private final Group group;
@@ -82,6 +88,7 @@ final class Replica implements StateMachine {
   private @Nullable ShardLeader leader;
   private @Nullable StoppedIssuer stoppedIssuer;
   private @Nullable SplitImport splitImport;
+  private @Nullable StandbyShard standby;
   private @Nullable LostFinishes lostFinishes;
   private long appliedAtMillis;
 
@@ -232,6 +239,7 @@ final class Replica implements StateMachine {
     }
     leader = null;
     splitImport = null;
+    standby = null;
     lostFinishes = null;
   }
 
@@ -326,6 +334,7 @@ final class Replica implements StateMachine {
     if (request.giveAway()
         && leader != null
         && leader.isOpen()
+        && (!leader.isStandby() || (standby != null && standby.maySplit()))
         && !store.finished().mayRegainFrom(lacksFrom)) {
       leader.hashRange().giveAway(request.firstHash());
     }
@@ -378,7 +387,37 @@ final class Replica implements StateMachine {
       attachIfOpen(own);
       own.tick();
       importIfChild(own);
+      if (own.isStandby() && standby == null) {
+        standby =
+            new StandbyShard(
+                own, group, context.primary().get(), platform, context.sizes().entryBytes());
+      }
     }
+  }
+
+  /** A leader's parts have seen none of the copied jobs, so a promoted shard gets a new one. */
+  private void advance(StandbyShard copy, ShardLeader own) {
+    Mirroring mirroring = context.policies().get().mirroring();
+    if (mirroring == null || own.lacksMap()) {
+      return;
+    }
+    if (StandbyShard.isNeededBy(store, mirroring)) {
+      copy.advance(mirroring);
+    } else if (own.hasNoProposals()) {
+      stoppedLeading();
+      startedLeading(group.term());
+    }
+  }
+
+  private @Nullable ShardCopy copyStats() {
+    Mirrored state = store.notes().mirrored();
+    return standby == null && state.equals(Mirrored.NOTHING)
+        ? null
+        : new ShardCopy(
+            state.snapshot().asOfMillis(),
+            state.snapshot().isLast(),
+            state.openedAtMillis(),
+            standby == null ? "" : standby.trouble());
   }
 
   private Set<Integer> nodesWithFiles() {
@@ -409,6 +448,9 @@ final class Replica implements StateMachine {
   }
 
   void flush() {
+    if (standby != null && leader != null) {
+      advance(standby, leader);
+    }
     pending.flush(leader);
     if (leader != null) {
       leader.flush();
@@ -468,7 +510,8 @@ final class Replica implements StateMachine {
         openLeader().map(open -> open.hashRange().served().last()).orElse(null),
         store.finished().stats(),
         (leadsOpenShard() && hasStrays() && countsLag()) ? true : null,
-        payments.stats());
+        payments.stats(),
+        copyStats());
   }
 
   /** Its totals then follow checkpoints, as its counts by type always do. */

@@ -68,7 +68,7 @@ public final class ClusterOptions {
         + (authority == null ? "" : " --tls-ca " + quoted(authority.toString()));
   }
 
-  private static String quoted(String word) {
+  static String quoted(String word) {
     return word.matches("[\\w.,:/-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
   }
 }

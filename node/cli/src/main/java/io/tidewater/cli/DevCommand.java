@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -76,6 +77,8 @@ final class DevCommand implements Callable<Integer> {
       description = "One more option for each node's JVM.")
   private List<String> jvmFlags = new ArrayList<>();
 
+  @Mixin private final PrimaryOptions primary = new PrimaryOptions();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     int existing = LocalCluster.nodesIn(directory);
@@ -88,6 +91,7 @@ final class DevCommand implements Callable<Integer> {
             .dispatchBytes(dispatchBytes)
             .quotaBytes(quotaBytes)
             .secure(secure)
+            .primary(primary.access())
             .jvmFlags(jvmFlags);
     try (LocalCluster cluster = LocalCluster.start(settings)) {
       System.out.printf(

@@ -1,6 +1,7 @@
 package io.tidewater.cli;
 
 import io.tidewater.server.Founder;
+import io.tidewater.server.PrimaryAccess;
 import io.tidewater.transport.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -35,6 +36,7 @@ public final class LocalCluster implements AutoCloseable {
     long dispatchBytes;
     long quotaBytes;
     boolean secure;
+    PrimaryAccess primary = PrimaryAccess.NONE;
     List<String> jvmFlags = List.of();
     List<String> serverFlags = List.of();
 
@@ -77,6 +79,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Turns on TLS and tokens; see {@link LocalCluster#access}. */
     public Settings secure(boolean on) {
       secure = on;
+      return this;
+    }
+
+    public Settings primary(PrimaryAccess access) {
+      primary = access;
       return this;
     }
 

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The ports, directories and command lines of a {@link LocalCluster}'s nodes. */
 final class LocalLayout {
@@ -98,6 +99,12 @@ final class LocalLayout {
     return settings.directory.resolve("node" + id);
   }
 
+  private static void addPath(List<String> command, String flag, @Nullable Path path) {
+    if (path != null) {
+      command.addAll(List.of(flag, path.toAbsolutePath().toString()));
+    }
+  }
+
   List<String> commandOf(int id) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -120,6 +127,8 @@ final class LocalLayout {
     if (settings.dispatchNodes > 0) {
       command.addAll(List.of("--roles", id <= logNodes() ? "log" : "dispatch"));
     }
+    addPath(command, "--primary-token-file", settings.primary.tokenFile());
+    addPath(command, "--primary-ca", settings.primary.authority());
     if (settings.secure) {
       command.addAll(
           List.of(

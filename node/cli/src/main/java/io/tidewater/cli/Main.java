@@ -97,6 +97,7 @@ public final class Main {
         NodeCommands.class,
         BackupCommands.Backup.class,
         BackupCommands.Restore.class,
+        MirrorCommands.class,
         CertsCommand.class,
         TokenCommand.class);
     ServiceLoader.load(MoreCommands.class).forEach(more -> more.addTo(commands));

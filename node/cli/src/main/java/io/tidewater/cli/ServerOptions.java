@@ -126,6 +126,8 @@ final class ServerOptions {
           "Keep the cluster's format from raising itself, so that an upgrade can be rolled back.")
   private boolean holdsFormat;
 
+  @CommandLine.Mixin private final PrimaryOptions primary = new PrimaryOptions();
+
   /** The file supplies defaults, which picocli applies once it has seen every flag. */
   @Option(
       names = "--config",
@@ -169,6 +171,7 @@ final class ServerOptions {
         tls,
         tokens,
         insecure,
-        holdsFormat);
+        holdsFormat,
+        primary.access());
   }
 }

@@ -6,7 +6,7 @@ import io.tidewater.gateway.json.Refusals;
 import io.tidewater.gateway.json.StatsForms;
 import io.tidewater.gateway.json.TenantForms;
 import io.tidewater.gateway.json.TypeSummary;
-import io.tidewater.protocol.ClosedForRestore;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
@@ -16,6 +16,7 @@ import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.mirror.MirrorStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -77,9 +78,13 @@ final class StatusCommand extends ClientCommand {
             topology.map().copies()));
     List<String> unowned = unownedHashes(stats, topology);
     sections.add(String.join("\n", unowned));
-    boolean isClosed = ClosedForRestore.backupOf(topology.map()) != null;
-    if (isClosed) {
-      sections.add("No job is taken or started: " + ClosedForRestore.REASON + ".");
+    Closure closure = Closure.of(topology.map());
+    if (closure != null) {
+      sections.add("No job is taken or started: " + closure.reason() + ".");
+    }
+    MirrorStatus mirror = MirrorStatus.of(stats, topology.map());
+    if (mirror != null && mirror.state() != MirrorStatus.State.PROMOTED) {
+      sections.add(MirrorCommands.describe(mirror));
     }
     sections.add(troubles(stats));
     if (topology.formatDelay() != null) {
@@ -105,7 +110,8 @@ final class StatusCommand extends ClientCommand {
             .and(TenantForms.ofTop(tenants, topology.map())),
         String.join("\n\n", sections));
     return unowned.isEmpty()
-        && !isClosed
+        && (closure == null || closure == Closure.STANDBY)
+        && (mirror == null || MirrorCommands.isWell(mirror))
         && stats.shardsMissing().isEmpty()
         && leadersCommit(stats)
         && Refusals.describe(stats) == null;

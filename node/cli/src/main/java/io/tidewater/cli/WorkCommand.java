@@ -9,7 +9,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.Worker;
 import io.tidewater.gateway.json.BadJsonException;
 import io.tidewater.gateway.json.JobReader;
-import io.tidewater.protocol.ClosedForRestore;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.Text;
 import java.io.IOException;
 import java.time.Duration;
@@ -169,8 +169,7 @@ final class WorkCommand extends ClientCommand {
     if (!leaderless.isEmpty()) {
       return Optional.of("shards " + leaderless + " have no leader");
     }
-    return Optional.ofNullable(ClosedForRestore.backupOf(admin.topology().map()))
-        .map(_ -> "the cluster is closed until its restore ends");
+    return Optional.ofNullable(Closure.of(admin.topology().map())).map(Closure::reason);
   }
 
   private void stopWhenIdle(Tidewater client, Duration limit) throws InterruptedException {

@@ -19,6 +19,7 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.mirror.Primary;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ public final class Control implements Component {
   private final Inquiries inquiries;
   private final Historian historian;
   private @Nullable Controller controller;
+  private Primary primary = Primary.OUT_OF_REACH;
 
   /** Blocking. No shard is opened before the first {@link #flush}. */
   public Control(
@@ -109,6 +111,11 @@ public final class Control implements Component {
     inquiries = new Inquiries(platform, cache, statsTree);
     historian = new Historian(platform, cache, inquiries);
     statsTree.correctCausesBy(historian::recallCauses);
+  }
+
+  /** How it reaches the primary, should the cluster be a standby. */
+  public void mirrorThrough(Primary way) {
+    primary = way;
   }
 
   public Topology topology() {
@@ -358,7 +365,7 @@ public final class Control implements Component {
         || !MapRecovery.isCurrent(control, cache)) {
       controller = null;
     } else if (controller == null || controller.term() != control.leadingTerm()) {
-      controller = new Controller(platform, book, cache, heartbeats, control, pacing);
+      controller = new Controller(platform, book, cache, heartbeats, control, pacing, primary);
     }
     return controller;
   }

@@ -12,6 +12,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.mirror.Primary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,6 +48,7 @@ final class Controller {
   private final long term;
   private final Roster roster;
   private final Operations operations;
+  private final MirrorPlan mirrorPlan;
   private final ZonePlan zonePlan = new ZonePlan();
   private final RecentEdits recentEdits = new RecentEdits();
   private final Confirmations confirmations = new Confirmations();
@@ -68,7 +70,8 @@ final class Controller {
       MapCache cache,
       Heartbeats heartbeats,
       ControlMachine machine,
-      Pacing pacing) {
+      Pacing pacing,
+      Primary primary) {
     this.platform = platform;
     this.book = book;
     this.cache = cache;
@@ -78,6 +81,7 @@ final class Controller {
     long nowMillis = platform.clock().monotonicMillis();
     roster = new Roster(cache.map(), pacing, nowMillis);
     operations = new Operations(platform.self(), platform.clock(), roster, cache.map());
+    mirrorPlan = new MirrorPlan(primary, operations, platform.clock());
     plannedAtMillis = nowMillis;
     announcedAtMillis = nowMillis - PLAN_MILLIS;
     LOG.info("Leading the control group in term {}, at map version {}", term, cache.version());
@@ -138,6 +142,12 @@ final class Controller {
             : PLAN_MILLIS;
     long pauseMillis =
         roster.isUrgent() ? stepMillis / 10 : roster.hasNews() ? stepMillis : restMillis;
+    mirrorPlan.tick(cache.map());
+    if (canPropose() && mirrorPlan.takeNews()) {
+      Draft draft = new Draft(cache.map());
+      mirrorPlan.plan(draft, roster.survey(cache.topology(), nowMillis));
+      propose(draft);
+    }
     if (canPropose() && nowMillis - plannedAtMillis >= pauseMillis) {
       plannedAtMillis = nowMillis;
       Draft draft = new Draft(cache.map());

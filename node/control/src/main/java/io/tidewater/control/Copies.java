@@ -121,7 +121,7 @@ final class Copies {
       List<Integer> replicas = placeHalfOf(parent, placement::isRoomy);
       waiting |= !replicas.isEmpty();
       if (!replicas.isEmpty() && survey.isSteady(parent, draft)) {
-        splitIfFree(parent, replicas);
+        splitIfFree(parent, middleOf(parent) + 1, replicas);
       }
     }
     return waiting || !draft.forming().isEmpty();
@@ -129,22 +129,31 @@ final class Copies {
 
   /** Like any repair, it takes whatever room there is. */
   void splitForLostCopy(Shard parent) {
+    splitAt(parent, middleOf(parent) + 1);
+  }
+
+  /** Likewise, at a given hash. */
+  void splitAt(Shard parent, long firstHash) {
     if (parent.leaving().isEmpty() && !draft.isRegrouped(parent.id())) {
       List<Integer> replicas =
           placeHalfOf(parent, (node, bytes) -> placement.staysBelow(1, node, bytes));
       if (!replicas.isEmpty()) {
-        splitIfFree(parent, replicas);
+        splitIfFree(parent, firstHash, replicas);
       }
     }
   }
 
-  private void splitIfFree(Shard parent, List<Integer> replicas) {
+  private static long middleOf(Shard shard) {
+    return shard.firstHash() + (shard.lastHash() - shard.firstHash()) / 2;
+  }
+
+  private void splitIfFree(Shard parent, long firstHash, List<Integer> replicas) {
     if (copiesAt(parent.preferredLeader()) == 0
         && replicas.stream().allMatch(node -> copiesAt(node) < PER_NODE_MAX)) {
       count(parent.preferredLeader(), replicas);
-      long middle = parent.firstHash() + (parent.lastHash() - parent.firstHash()) / 2;
+
       long boot = survey.node(replicas.getFirst()).boot();
-      Shard child = draft.form(middle + 1, parent.lastHash(), replicas, boot);
+      Shard child = draft.form(firstHash, parent.lastHash(), replicas, boot);
       replicas.forEach(node -> placement.expect(node, child));
     }
   }

@@ -210,6 +210,14 @@ final class Draft {
     reasons.add("shard " + id + " failed to form");
   }
 
+  /** The map drops them once a group forms with the lowest hash, which must be in this draft. */
+  void dropAllShards() {
+    groups.keySet().removeIf(id -> id != CONTROL_GROUP);
+    founderBoots.clear();
+    splits.clear();
+    reasons.add("the shards make way for those of a standby");
+  }
+
   /** A group that was forming takes its range. */
   void promote(int id) {
     founderBoots.remove(id);

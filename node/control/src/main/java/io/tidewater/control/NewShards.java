@@ -98,6 +98,21 @@ final class NewShards {
     return groups;
   }
 
+  /**
+   * Replaces an empty cluster's shards. Returns the lowest ID of the new ones, or 0 if it cannot
+   * yet.
+   */
+  int refoundLike(List<Shard> ranges) {
+    if (placement.candidates().size() < draft.base().copies()) {
+      return 0;
+    }
+    draft.dropAllShards();
+    for (Shard range : ranges) {
+      form(range.firstHash(), range.lastHash(), fill(List.of(), Placement.shareOf(range)));
+    }
+    return draft.forming().getFirst().shard().id();
+  }
+
   void advanceFormingShards() {
     Set<Integer> started = new HashSet<>();
     for (Split split : draft.splits()) {

@@ -105,6 +105,10 @@ final class Operations {
   /** Makes the request's change in the draft. The reply is worked out once that is committed. */
   Function<Topology, Reply> decide(ControlRequest.ForLeader request, Draft draft) {
     long id = request.requestId();
+    Refusal.Rejected ofMirror = MirrorPlan.objectionTo(request, draft);
+    if (ofMirror != null) {
+      return _ -> ofMirror;
+    }
     Refusal.Rejected rejection =
         switch (request) {
           case ControlRequest.ChangePolicy change -> changePolicy(change, draft);
@@ -186,7 +190,7 @@ final class Operations {
         });
   }
 
-  private void put(TypeName name, Policy policy, Draft draft) {
+  void put(TypeName name, Policy policy, Draft draft) {
     Cost cost = Cost.of(name, draft.policy(name), policy);
     count(name, cost.growth());
     policyHeapBytes += cost.heapGrowth();

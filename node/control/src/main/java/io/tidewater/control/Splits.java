@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import static io.tidewater.control.Placement.shareOf;
 
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
 import java.util.ArrayList;
@@ -34,19 +35,24 @@ final class Splits {
   private final Pacing pacing;
   private final int nodes;
 
+  /** A standby splits only as its primary does, and a replaced primary must keep its ranges. */
+  private final boolean maySplit;
+
   Splits(Draft draft, Survey survey, Layout layout) {
     this.draft = draft;
     this.survey = survey;
     this.layout = layout;
     outcome = layout.outcome();
     pacing = survey.pacing();
+    Closure closure = Closure.of(draft.base());
+    maySplit = pacing.splits() && closure != Closure.STANDBY && closure != Closure.REPLACED;
     nodes = outcome.candidates().size();
   }
 
   /** The widest first. */
   List<Shard> needed() {
     List<Shard> chosen = new ArrayList<>();
-    if (!pacing.splits() || !survey.isCalm()) {
+    if (!maySplit || !survey.isCalm()) {
       return chosen;
     }
     List<Shard> shards = widestFirst();
@@ -75,7 +81,7 @@ final class Splits {
     int spare = nodes / 2 - draft.shards().size() - draft.parents().size();
     return draft.shards().stream()
         .filter(shard -> layout.isStranded(shard) && !draft.parents().contains(shard.id()))
-        .limit(pacing.splits() && survey.isCalm() ? Math.max(0, spare) : 0)
+        .limit(maySplit && survey.isCalm() ? Math.max(0, spare) : 0)
         .toList();
   }
 
@@ -84,7 +90,7 @@ final class Splits {
    * more than its share, which no handover could take from it.
    */
   List<Shard> forStrainedLeaders() {
-    if (!pacing.splits() || !survey.isCalm() || survey.trends().lagging().isEmpty()) {
+    if (!maySplit || !survey.isCalm() || survey.trends().lagging().isEmpty()) {
       return List.of();
     }
     List<Shard> shards = widestFirst();

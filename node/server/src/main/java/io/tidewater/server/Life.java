@@ -20,6 +20,7 @@ import io.tidewater.server.net.NetLimits;
 import io.tidewater.server.net.OwnAddress;
 import io.tidewater.server.net.Peers;
 import io.tidewater.server.net.PortShares;
+import io.tidewater.server.net.PrimaryClient;
 import io.tidewater.server.node.Node;
 import io.tidewater.server.node.NodeSettings;
 import io.tidewater.server.runtime.Descriptors;
@@ -125,6 +126,9 @@ final class Life implements AutoCloseable {
       Pools pools = open(new Pools(loops, cores));
       var platform = new Platform(book.self(), clock, random, peers, pools, disk, index);
       node = new Node(platform, settings, book);
+      config.primary().check();
+      node.mirrorThrough(
+          open(new PrimaryClient(servers -> config.primary().open(servers, tls), loop)));
       node.resume(standings);
       time = node::timeMillis;
       chores = new Chores(platform, index, security, clients);

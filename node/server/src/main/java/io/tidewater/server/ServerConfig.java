@@ -41,7 +41,8 @@ public record ServerConfig(
     @Nullable Path tlsFolder,
     @Nullable Path tokensFile,
     boolean insecure,
-    boolean holdsFormat) {
+    boolean holdsFormat,
+    PrimaryAccess primary) {
   private static final long QUOTA_BYTES_MIN = 128 << 20;
 
   public ServerConfig {
@@ -92,7 +93,8 @@ public record ServerConfig(
           /* tlsFolder= */ null,
           /* tokensFile= */ null,
           /* insecure= */ false,
-          /* holdsFormat= */ false);
+          /* holdsFormat= */ false,
+          PrimaryAccess.NONE);
     }
   }
 

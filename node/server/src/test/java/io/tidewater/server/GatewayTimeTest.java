@@ -65,6 +65,7 @@ class GatewayTimeTest {
         open.tlsFolder(),
         tokens,
         open.insecure(),
-        open.holdsFormat());
+        open.holdsFormat(),
+        open.primary());
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -42,6 +43,9 @@ public final class Main implements Callable<Integer> {
 
   @Option(names = "--owing", description = "Pass over seeds in which no payload is put off.")
   private boolean owing;
+
+  @Option(names = "--regions", description = "Run a primary and its standby, and promote that.")
+  private boolean regions;
 
   @Option(names = "--threads", description = "Default: one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -89,9 +93,15 @@ public final class Main implements Callable<Integer> {
     return failed == 0 ? 0 : 1;
   }
 
+  private Result run(long seed, @Nullable Consumer<String> tracer) {
+    return regions ? Simulation.runTwoRegions(seed, tracer) : Simulation.run(seed, tracer);
+  }
+
   private void replay() {
-    Result result = Simulation.run(first, trace ? System.out::println : null);
-    System.out.println(result.scenario());
+    Result result = run(first, trace ? System.out::println : null);
+    if (!regions) {
+      System.out.println(result.scenario());
+    }
     if (result.failure() != null) {
       System.out.println("At " + result.simulatedMillis() + " ms:");
       result.failure().printStackTrace(System.out);
@@ -111,7 +121,7 @@ public final class Main implements Callable<Integer> {
     Callable<Boolean> runner =
         () -> {
           int at = next.getAndIncrement();
-          while (at < seeds.length && tally(Simulation.run(seeds[at], null))) {
+          while (at < seeds.length && tally(run(seeds[at], null))) {
             at = next.getAndIncrement();
           }
           return true;
@@ -134,7 +144,10 @@ public final class Main implements Callable<Integer> {
       failedSeeds.computeIfAbsent(result.verdict(), _ -> new TreeSet<>()).add(result.seed());
       System.err.printf(
           "seed %d %s at %d ms: %s%n",
-          result.seed(), result.scenario().weather(), result.simulatedMillis(), result.verdict());
+          result.seed(),
+          regions ? "of two regions" : result.scenario().weather(),
+          result.simulatedMillis(),
+          result.verdict());
     }
     if (ran % SEEDS_PER_REPORT == 0 && ran < count) {
       System.err.println(progress());

@@ -17,6 +17,7 @@ import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.FinalAudit;
 import io.tidewater.simulator.history.History;
 import io.tidewater.simulator.load.Load;
+import io.tidewater.simulator.regions.TwoRegions;
 import io.tidewater.world.Describe;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -54,6 +56,16 @@ public final class Simulation {
 
   /** The result depends on the seed alone, whether it is traced or not. */
   public static Result run(long seed, @Nullable Consumer<String> tracer) {
+    return run(seed, tracer, (world, scenario) -> new Simulation(world, scenario).play());
+  }
+
+  /** Runs a primary and its standby instead, which have a shape of their own. */
+  public static Result runTwoRegions(long seed, @Nullable Consumer<String> tracer) {
+    return run(seed, tracer, (world, _) -> new TwoRegions(world).play());
+  }
+
+  private static Result run(
+      long seed, @Nullable Consumer<String> tracer, BiConsumer<World, Scenario> play) {
     World world = new World(seed);
     if (tracer != null) {
       world.traceTo(tracer);
@@ -61,7 +73,7 @@ public final class Simulation {
     Scenario scenario = draw(world);
     Throwable failure = null;
     try {
-      ScopedValue.where(LogTap.WORLD, world).run(() -> new Simulation(world, scenario).play());
+      ScopedValue.where(LogTap.WORLD, world).run(() -> play.accept(world, scenario));
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
     }

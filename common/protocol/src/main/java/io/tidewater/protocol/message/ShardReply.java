@@ -87,4 +87,10 @@ public sealed interface ShardReply extends Reply {
   @Tag(5615)
   record EndsHeld(long requestId, long lastHash, boolean hasLapsed, long belowSequence)
       implements ShardReply {}
+
+  /**
+   * Jobs' records as they are stored, and what comes with them, in a form that only shards read.
+   */
+  @Tag(6202)
+  record Pulled(long requestId, List<byte[]> records, byte[] page) implements ShardReply {}
 }

@@ -346,6 +346,22 @@ public sealed interface ShardRequest extends Request {
   }
 
   /**
+   * For a standby cluster: asks for the next page of a shard's records. Answered by {@link
+   * ShardReply.Pulled}.
+   *
+   * @param primary the cluster that is meant
+   * @param standby the one that asks
+   * @param ask in a form that only shards read
+   */
+  @Tag(6201)
+  record Pull(long requestId, int shard, long primary, long standby, long firstHash, byte[] ask)
+      implements ShardRequest {
+    public Pull to(long request, int owner) {
+      return new Pull(request, owner, primary, standby, firstHash, ask);
+    }
+  }
+
+  /**
    * One of the tries, numbered from 1, at a call that has a random name. A later call may take the
    * name over, and number on.
    *

@@ -22,9 +22,14 @@ public sealed interface BatchMessage extends Message {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Ends(BatchHandle batch, PartEnd end, long[] parts) {}
 
-  /** All of it was true at {@code asOfMillis}, by the clock of the shard {@code from}. */
+  /**
+   * All of it was true at {@code asOfMillis}, by the clock of the shard {@code from}.
+   *
+   * @param isUrgent the answer is not to wait until standby clusters have the counts. It otherwise
+   *     does, or one could be promoted with neither the count nor the debt
+   */
   @Tag(5620)
-  record Tell(int shard, int from, long id, long asOfMillis, List<Ends> ends)
+  record Tell(int shard, int from, long id, long asOfMillis, List<Ends> ends, boolean isUrgent)
       implements BatchMessage {}
 
   /** The {@link Ends} at these places are in the log, or their batches no longer count. */

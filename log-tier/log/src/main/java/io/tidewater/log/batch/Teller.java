@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Sends parts' ends to their batches' shards, once, and reports which are confirmed. */
@@ -21,8 +22,8 @@ public final class Teller {
   /** What has no answer after so long is to be told again. */
   public static final long RESEND_MILLIS = 250;
 
-  /** An answer that comes later than this is taken as lost. */
-  private static final long ANSWER_MILLIS_MAX = 2_000;
+  /** An answer that comes later than this is taken as lost. It may have waited for a standby. */
+  private static final long ANSWER_MILLIS_MAX = 10_000;
 
   /** {@code counted} may run more than once. */
   public record Item(Ends ends, Runnable counted) {}
@@ -31,10 +32,13 @@ public final class Teller {
 
   private final int shard;
   private final Platform platform;
+  private final BooleanSupplier isUrgent;
   private final Supplier<Topology> topology;
   private final SequencedMap<Long, Sent> sent = new LinkedHashMap<>();
 
-  public Teller(int shard, Platform platform, Supplier<Topology> topology) {
+  public Teller(
+      int shard, Platform platform, Supplier<Topology> topology, BooleanSupplier isUrgent) {
+    this.isUrgent = isUrgent;
     this.shard = shard;
     this.platform = platform;
     this.topology = topology;
@@ -59,7 +63,13 @@ public final class Teller {
       long id = platform.random().nextLong();
       sent.put(id, new Sent(platform.clock().monotonicMillis(), own));
       var tell =
-          new BatchMessage.Tell(to, shard, id, asOfMillis, own.stream().map(Item::ends).toList());
+          new BatchMessage.Tell(
+              to,
+              shard,
+              id,
+              asOfMillis,
+              own.stream().map(Item::ends).toList(),
+              isUrgent.getAsBoolean());
       ClusterMap.Shard listed = now.shard(to);
       for (int node : listed == null ? List.<Integer>of() : listed.replicas()) {
         platform.network().send(node, tell);

@@ -6,13 +6,10 @@ import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.finished.Screening;
-import io.tidewater.log.store.index.Bitmaps;
-import io.tidewater.log.store.index.SpillFile;
 import io.tidewater.platform.Platform;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One walk over a source's jobs, a page at a time. Afterwards the store has every job as of {@link
@@ -141,13 +138,7 @@ final class Pass {
     from = page.to();
     screening = page.screening();
     place = place == null || page.place().index() < place.index() ? page.place() : place;
-    if (page.to() - page.from() > SpillFile.SPAN_MAX) {
-      return new Sequences(store)
-          .list(Sequences.Kind.ALL, page.from(), page.to(), Integer.MAX_VALUE);
-    }
-    RoaringBitmap gone = new Sequences(store).bitmap(page.from(), page.to());
-    gone.andNot(Bitmaps.fromBytes(page.present()));
-    return gone.stream().mapToLong(bit -> page.from() + bit).toArray();
+    return new Sequences(store).notAmong(page.present(), page.from(), page.to(), Integer.MAX_VALUE);
   }
 
   private boolean bringsFinished(Page page) {

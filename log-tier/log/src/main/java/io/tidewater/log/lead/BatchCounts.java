@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -60,6 +61,7 @@ final class BatchCounts {
   private final HashRange hashRange;
   private final Lookups lookups;
   private final BooleanSupplier isOnlyCopy;
+  private final Executor onceCopied;
   private final Clock clock;
   private final Network network;
   private final ArrayDeque<Heard> waiting = new ArrayDeque<>();
@@ -72,8 +74,10 @@ final class BatchCounts {
       HashRange hashRange,
       Lookups lookups,
       BooleanSupplier isOnlyCopy,
+      Executor onceCopied,
       Clock clock,
       Network network) {
+    this.onceCopied = onceCopied;
     this.store = store;
     this.proposals = proposals;
     this.transitions = transitions;
@@ -166,8 +170,13 @@ final class BatchCounts {
     List<Integer> places =
         IntStream.range(0, ends.size()).filter(i -> counted.contains(ends.get(i))).boxed().toList();
     if (!places.isEmpty()) {
-      network.send(
-          heard.node, new BatchMessage.Counted(heard.message.from(), heard.message.id(), places));
+      var answer = new BatchMessage.Counted(heard.message.from(), heard.message.id(), places);
+      int node = heard.node;
+      if (heard.message.isUrgent()) {
+        network.send(node, answer);
+      } else {
+        onceCopied.execute(() -> network.send(node, answer));
+      }
     }
   }
 

@@ -17,6 +17,8 @@ import java.util.List;
  * take.
  */
 final class EndHolds {
+  private static final long PATIENCE_MILLIS = 5_000;
+
   private final Proposals proposals;
   private final HashRange hashRange;
   private final Clock clock;
@@ -27,13 +29,16 @@ final class EndHolds {
   /** An export lacks the {@link Note.EndsOwed}, so a hold begins only once those are confirmed. */
   private final List<Runnable> beginning = new ArrayList<>();
 
+  private long waitingSinceMillis;
+
   EndHolds(Proposals proposals, HashRange hashRange, Clock clock) {
     this.proposals = proposals;
     this.hashRange = hashRange;
     this.clock = clock;
   }
 
-  void serve(Call call, ShardRequest.HoldEnds request) {
+  /** A closed cluster confirms no debt, so nothing is gained by waiting there. */
+  void serve(Call call, ShardRequest.HoldEnds request, boolean isClosed) {
     if (!hashRange.serves(request.firstHash())) {
       call.redirect();
       return;
@@ -54,11 +59,17 @@ final class EndHolds {
         new ShardReply.EndsHeld(
             call.id(), hashRange.served().last(), request.renews() && earlier == null, below);
     Runnable answer = () -> proposals.afterCommit(() -> call.reply(reply));
-    if (request.renews() || !proposals.owesCompletions()) {
+    if (request.renews() || isClosed || !proposals.owesCompletions()) {
       answer.run();
     } else {
+      waitingSinceMillis = beginning.isEmpty() ? clock.monotonicMillis() : waitingSinceMillis;
       beginning.add(answer);
     }
+  }
+
+  /** Whether a backup has waited longer to begin than a standby that keeps up would make it. */
+  boolean isKeptWaiting() {
+    return !beginning.isEmpty() && clock.monotonicMillis() - waitingSinceMillis > PATIENCE_MILLIS;
   }
 
   /** Whether a confirmed debt must stay, in which case it is {@link #released} later. */

@@ -245,13 +245,26 @@ public final class HashRange {
   }
 
   /** Whether a split's child may have yet to take its last copy of this shard's state. */
-  boolean awaitsHeir() {
+  public boolean awaitsHeir() {
     Range range = proposals.range();
     if (range == null || !range.strays()) {
       return false;
     }
     ClusterMap.Shard heir = policies.get().topology().shardOf(range.lastHash() + 1);
     return heir == null || heir.id() == store.shard();
+  }
+
+  /**
+   * A standby's shard takes over what the primary's has sealed its records with, and has ticked.
+   */
+  public void adopt(@Nullable Long seal, Map<String, Long> lastTicks) {
+    Range own = Objects.requireNonNull(proposals.range());
+    Range next =
+        (seal == null ? own : own.withSeal(seal))
+            .with(new Ticked(MapInForce.loggedIn(own), lastTicks, null));
+    if (!next.equals(own)) {
+      proposals.setRange(next);
+    }
   }
 
   boolean hasAllCopies() {

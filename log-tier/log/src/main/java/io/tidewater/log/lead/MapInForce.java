@@ -41,7 +41,14 @@ final class MapInForce {
     return new InForce(store.shard(), Objects.requireNonNull(store.range()).lastHash(), version);
   }
 
-  private void log(long later) {
+  /** For a standby's shard, which has no dispatchers and counts no leases. */
+  InForce logOnly(long wanted) {
+    log(Math.min(wanted, policies.get().topology().map().version()));
+    Range range = Objects.requireNonNull(store.range());
+    return new InForce(store.shard(), range.lastHash(), loggedIn(range));
+  }
+
+  void log(long later) {
     Range range = Objects.requireNonNull(proposals.range());
     if (later > loggedIn(range)) {
       Ticked ticked = range.ticked();

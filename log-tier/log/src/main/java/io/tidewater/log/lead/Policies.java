@@ -4,6 +4,7 @@ import io.tidewater.log.life.JobPolicy;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.lines.Line;
 import io.tidewater.protocol.ClosedForRestore;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyInForce;
@@ -11,6 +12,7 @@ import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.mirror.Mirroring;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,10 +32,14 @@ public final class Policies {
   private final Set<String> queuesThatKeepFinished = new HashSet<>();
   private final Map<Long, Integer> keyConcurrencies = new HashMap<>();
   private final @Nullable String closedFor;
+  private final @Nullable Closure closure;
+  private final @Nullable Mirroring mirroring;
 
   public Policies(Topology topology) {
     this.topology = topology;
     closedFor = ClosedForRestore.backupOf(topology.map());
+    closure = Closure.of(topology.map());
+    mirroring = Mirroring.of(topology.map());
     topology
         .map()
         .policies()
@@ -75,7 +81,15 @@ public final class Policies {
   }
 
   boolean isClosed() {
-    return closedFor != null;
+    return closure != null;
+  }
+
+  @Nullable Closure closure() {
+    return closure;
+  }
+
+  public @Nullable Mirroring mirroring() {
+    return mirroring;
   }
 
   JobPolicy of(JobRef job) {

@@ -521,7 +521,9 @@ public final class Proposals {
     range = newRange;
   }
 
-  /** Proposes a whole entry, such as a split makes. Only a shard that is not yet open does this. */
+  /**
+   * Proposes a whole entry, such as a split makes. Only a shard that serves no client does this.
+   */
   void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
     seal();
     records.forEach(builder::addRecord);
@@ -539,7 +541,7 @@ public final class Proposals {
       }
     }
     lastOrderSequence = notes.numberedBelow();
-    range = changes.range();
+    range = changes.range() != null ? changes.range() : range;
   }
 
   /** Runs once all decisions so far are applied, and a majority has followed this leader since. */
@@ -635,6 +637,10 @@ public final class Proposals {
 
   boolean owns(long hash) {
     return range != null && range.contains(hash);
+  }
+
+  boolean isEmpty() {
+    return unapplied().isEmpty();
   }
 
   boolean hasRoomForJobs() {

@@ -9,6 +9,7 @@ import io.tidewater.log.lead.ImportRules.Source;
 import io.tidewater.log.life.JobEvent.TimeUp;
 import io.tidewater.log.limits.Issuer;
 import io.tidewater.log.limits.StoppedIssuer;
+import io.tidewater.log.mirror.StandbyShard;
 import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.SalvagerLink;
 import io.tidewater.log.store.Sequences;
@@ -20,7 +21,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Census;
 import io.tidewater.platform.Platform;
-import io.tidewater.protocol.ClosedForRestore;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.InForce;
@@ -164,6 +165,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Issuer issuer;
   private final Schedules schedules;
   private final MapInForce mapInForce;
+  private final Standbys standbys;
   private final Expiry expiry;
   private final DeadLetterAging aging;
   private final Fronts fronts;
@@ -174,6 +176,7 @@ public final class ShardLeader implements Issuer.Host {
   private final FifoDelays fifoDelays;
   private @Nullable Listener relay;
   private boolean wasClosed;
+  private boolean isStandby;
 
   /**
    * Starts leading. Every entry of earlier terms has been applied.
@@ -221,9 +224,7 @@ public final class ShardLeader implements Issuer.Host {
     var sqsRetries = new SqsRetries(store.sqsCalls(), proposals);
     bulkCalls = new BulkCalls(proposals);
     bounds = new Bounds(proposals, clock, platform.background());
-    calls =
-        new Calls(
-            id -> new Refusal.Redirect(id, group.leader(), policies().topology().map().version()));
+    calls = new Calls(this::redirectOf);
     long firstOfTerm = proposals.nextSequence();
     Function<LongPredicate, Leftovers> leftoversOf =
         hashes ->
@@ -315,7 +316,7 @@ public final class ShardLeader implements Issuer.Host {
     followUps =
         new FollowUps(store, proposals, transitions, hashRange, this::relay, admission, clock);
     endHolds = new EndHolds(proposals, hashRange, clock);
-    teller = new Teller(shard, platform, this::topology);
+    teller = new Teller(shard, platform, this::topology, this::mustClearDebts);
     partDebts = new PartDebts(store, proposals, transitions, hashRange, endHolds, teller, clock);
     notedDebts = new NotedDebts(store, proposals, teller);
     batchCounts =
@@ -326,6 +327,7 @@ public final class ShardLeader implements Issuer.Host {
             hashRange,
             lookups,
             this::isOnlyCopy,
+            this::onceCopied,
             clock,
             platform.network());
     withheld = new Withheld(store);
@@ -350,6 +352,7 @@ public final class ShardLeader implements Issuer.Host {
             admission);
     loggedStarts = new LoggedStarts(store, proposals, fences, platform.network());
     mapInForce = new MapInForce(proposals, store, leaseCounts, policies);
+    standbys = new Standbys(group, store, proposals, hashRange, mapInForce, policies, clock);
     schedules = new Schedules(group, reads, proposals, hashRange, policies, clock, admission);
     Predicate<JobRef> expired = job -> job.isStandIn() && job.atMillis() <= clock.wallMillis();
     Consumer<JobRef> forget = standIn -> transitions.apply(standIn, new TimeUp());
@@ -366,7 +369,13 @@ public final class ShardLeader implements Issuer.Host {
    * that. Nor does anything serve by a map that is older than the one logged.
    */
   public void attachIfOpen(Function<ShardLeader, Listener> relays) {
-    if (relay == null && store.range() != null && !lacksMap()) {
+    if (relay != null || store.range() == null || lacksMap()) {
+      return;
+    }
+    isStandby = StandbyShard.isNeededBy(store, policies().mirroring());
+    if (isStandby) {
+      relay = new NoRelay();
+    } else {
       bounds.open();
       fronts.open();
       followClosure();
@@ -402,10 +411,15 @@ public final class ShardLeader implements Issuer.Host {
       call.redirect();
       return;
     }
-    if (policies().isClosed()
-        && !(request instanceof ShardRequest.Restore || request instanceof ShardRequest.Settle)) {
+    Closure closure = isStandby ? Closure.STANDBY : policies().closure();
+    if (isStandby && !policies().isClosed()) {
+      // It has been promoted, and is about to open.
+      call.redirect();
+      return;
+    }
+    if (closure != null && !closure.admits(request)) {
       // A deposed leader may not have heard that the cluster has opened.
-      proposals.afterCommit(() -> call.reply(ClosedForRestore.refusal(call.id())));
+      proposals.afterCommit(() -> call.reply(closure.refusal(call.id())));
       return;
     }
     switch (request) {
@@ -421,7 +435,8 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.RankTenants rank -> tenantRankings.receive(call, rank);
       case ShardRequest.FindBatch find -> batchCounts.lookUp(call, find);
       case ShardRequest.CloseBatch close -> batchCounts.close(call, close);
-      case ShardRequest.HoldEnds hold -> endHolds.serve(call, hold);
+      case ShardRequest.HoldEnds hold -> endHolds.serve(call, hold, closure != null);
+      case ShardRequest.Pull pull -> standbys.serve(call, pull);
       case ShardRequest.Restore restore -> serveImport(client, call, restore);
       case ShardRequest.ListTicks ticks ->
           new TickListing(
@@ -450,7 +465,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public void receive(int from, LimitMessage.ToLeader message) {
-    if (relay == null) {
+    if (relay == null || isStandby) {
       return;
     }
     switch (message) {
@@ -468,12 +483,14 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public void receive(int from, QuotaMessage message) {
-    queueQuotas.receive(from, message);
+    if (!isStandby) {
+      queueQuotas.receive(from, message);
+    }
   }
 
   /** During a restore a final job may have yet to arrive, and would seem to be gone. */
   public void receive(int from, BatchMessage message) {
-    if (relay != null && !policies().isClosed()) {
+    if (relay != null && !isStandby && !policies().isClosed()) {
       switch (message) {
         case BatchMessage.Tell tell -> batchCounts.receive(from, tell);
         case BatchMessage.Counted counted -> teller.receive(counted);
@@ -491,14 +508,25 @@ public final class ShardLeader implements Issuer.Host {
     if (wasClosed && !policies().isClosed() && relay != null) {
       relay.rescan();
     }
+    if (!wasClosed && policies().closure() == Closure.REPLACED && relay != null) {
+      // Whatever it confirmed from now on, its standby might lack.
+      calls.giveUpAll((client, id) -> client.send(redirectOf(id)));
+      relay.recallBuffered();
+    }
     wasClosed = policies().isClosed();
   }
 
   public void applied(long index) {
+    standbys.applied(index);
     proposals.applied(index);
   }
 
   public void tick() {
+    if (isStandby) {
+      hashRange.tick();
+      return;
+    }
+    standbys.tick();
     enqueues.tick();
     endWaits.tick();
     oldStandIns.tick();
@@ -532,6 +560,10 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public void flush() {
+    if (isStandby) {
+      proposals.flush();
+      return;
+    }
     bounds.flush();
     settlement.flush();
     moves.flush();
@@ -613,7 +645,12 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public InForce enforceMap(long version) {
-    return mapInForce.advanceTo(version, relay());
+    return isStandby ? mapInForce.logOnly(version) : mapInForce.advanceTo(version, relay());
+  }
+
+  /** It is then led by a {@link StandbyShard}, and a new leader takes over once that opens it. */
+  public boolean isStandby() {
+    return isStandby;
   }
 
   public boolean isOpen() {
@@ -681,11 +718,18 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public boolean canImport() {
-    return proposals.range() == null
-        && hasAllCopies()
-        && proposals.hasRoomForJobs()
+    return proposals.range() == null && hasAllCopies() && canLogCopies();
+  }
+
+  public boolean canLogCopies() {
+    return proposals.hasRoomForJobs()
         && !store.sqsCalls().isBehind()
+        && !store.isBehindOnErrors()
         && !store.finished().isBehind();
+  }
+
+  public boolean hasNoProposals() {
+    return proposals.isEmpty();
   }
 
   public boolean majorityHasRoom() {
@@ -694,6 +738,19 @@ public final class ShardLeader implements Issuer.Host {
 
   public void proposeImport(List<byte[]> records, Changes changes, Runnable committed) {
     proposals.proposeImport(records, changes, committed);
+  }
+
+  private Refusal.Redirect redirectOf(long requestId) {
+    return new Refusal.Redirect(requestId, group.leader(), topology().map().version());
+  }
+
+  /** Debts that wait for a standby must not take the last of the disk, nor hold up a backup. */
+  private boolean mustClearDebts() {
+    return store.storage().space().isShort() || endHolds.isKeptWaiting();
+  }
+
+  private void onceCopied(Runnable action) {
+    standbys.onceCopied(action);
   }
 
   private Policies policies() {

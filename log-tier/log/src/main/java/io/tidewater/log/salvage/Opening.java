@@ -2,6 +2,7 @@ package io.tidewater.log.salvage;
 
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.mirror.Mirroring;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a replica saw its shard open for jobs. Until then it has only copies of a parent's. */
@@ -21,6 +22,11 @@ public enum Opening {
   /** Whether the map has dropped the shard, and the replica has no job of its own. */
   boolean isDiscarded(int shard, Topology topology) {
     boolean unlisted = topology.shard(shard) == null && topology.map().coversAllHashes();
-    return (this == NOT_SEEN && unlisted) || (this != SEEN && topology.hasFailedToForm(shard));
+    Mirroring mirroring = Mirroring.of(topology.map());
+    // A standby has only ever dropped shards that were empty.
+    boolean madeWay = mirroring != null && shard < mirroring.firstShard();
+    return madeWay
+        || (this == NOT_SEEN && unlisted)
+        || (this != SEEN && topology.hasFailedToForm(shard));
   }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.log.store;
 
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.index.Bitmaps;
 import io.tidewater.log.store.index.SpillFile;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -159,6 +160,18 @@ public final class Sequences {
         .findFirst()
         .filter(first -> first < end)
         .orElse(end);
+  }
+
+  /**
+   * Up to so many of the jobs of a stretch that are not in another store's {@link #bitmap} of it.
+   */
+  public long[] notAmong(byte[] present, long from, long to, int count) {
+    if (to - from > SpillFile.SPAN_MAX) {
+      return list(Kind.ALL, from, to, count);
+    }
+    RoaringBitmap gone = bitmap(from, to);
+    gone.andNot(Bitmaps.fromBytes(present));
+    return gone.stream().limit(count).mapToLong(bit -> from + bit).toArray();
   }
 
   /** The jobs of a range, counted from its start. */

@@ -110,6 +110,7 @@ public final class ShardStore {
   private long deletingBytes;
 
   private final ShardTables tables;
+  private final TouchedJobs touched;
   private final SqsCalls sqsCalls;
   private final FinishedJobs finished;
   private long finishedBelow;
@@ -152,6 +153,7 @@ public final class ShardStore {
             storage.names()::shareBytes,
             storage.fileBytesMax());
     tables = new ShardTables(platform.clock(), Math.max(256, storage.fileBytesMax() >> 10));
+    touched = new TouchedJobs(storage.fileBytesMax() / 4);
     due = new DueCounts(index, cold, platform.clock());
     strays = new Strays(shard, index, cold, platform.random());
     sharedScan =
@@ -245,6 +247,7 @@ public final class ShardStore {
             durable.fences(),
             durable.notes()),
         0);
+    touched.forgetThrough(durable.checkpoint().index());
     lead = durable.lead();
     cold.lanes().recover(durable);
     recoverFiles();
@@ -285,6 +288,11 @@ public final class ShardStore {
 
   /** {@code remains} may deny the jobs that a later entry on this disk is known to finish. */
   public void apply(long logIndex, LogEntry entry, long walPosition, LongPredicate remains) {
+    if (tables.hasStandby()) {
+      touched.add(entry.changes(), logIndex);
+    } else {
+      touched.forgetThrough(logIndex);
+    }
     addJobs(entry, logIndex, walPosition, remains);
     applyChanges(entry.changesToKeep(remains), logIndex);
   }
@@ -298,6 +306,7 @@ public final class ShardStore {
    */
   public void applyFromPeer(byte[] bytes, long nextLogIndex, long peerIndex) {
     LogEntry entry = LogEntry.of(bytes);
+    touched.forgetThrough(peerIndex);
     addJobs(entry, nextLogIndex, NOT_IN_WAL, _ -> true);
     applyChanges(entry.changes(), peerIndex);
   }
@@ -625,6 +634,10 @@ public final class ShardStore {
 
   public FinishedJobs finished() {
     return finished;
+  }
+
+  public TouchedJobs touched() {
+    return touched;
   }
 
   public SqsCalls sqsCalls() {

@@ -8,7 +8,7 @@ import io.tidewater.gateway.cluster.UntilHangUp;
 import io.tidewater.gateway.http.AuditLine;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
-import io.tidewater.protocol.ClosedForRestore;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
 import java.io.IOException;
@@ -38,8 +38,9 @@ final class BackupApi {
         .admin()
         .presentTopology()
         .thenApply(topology -> {
-          if (ClosedForRestore.backupOf(topology.map()) != null) {
-            throw new HttpError(503, ClosedForRestore.CODE, ClosedForRestore.REASON);
+          Closure closure = Closure.of(topology.map());
+          if (closure != null && closure != Closure.REPLACED) {
+            throw new HttpError(503, closure.code(), closure.reason());
           }
           takeTurn();
           Response.LongBody body = out -> write(backupsOf(call), out, line);

@@ -7,6 +7,7 @@ import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JobReader;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import java.util.List;
@@ -42,18 +43,26 @@ final class LeasesApi {
               reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes())
                   .with(WAITED, Long.toString(leased.waitedMillis()));
           return leased.jobs().isEmpty()
-              ? markIfPartial(call.cluster(), reply)
+              ? explain(call.cluster(), reply)
               : CompletableFuture.completedFuture(reply);
         });
   }
 
-  /** The shard may only be cut off, and have jobs for those who ask another node. */
-  private static CompletableFuture<Response> markIfPartial(Cluster cluster, Response empty) {
+  /** The jobs may be at another cluster, or at a shard that is only cut off from this node. */
+  private static CompletableFuture<Response> explain(Cluster cluster, Response empty) {
     return cluster
         .admin()
         .cachedTopology()
-        .thenApply(topology -> topology.lacksAShard() ? empty.with(PARTIAL, "true") : empty)
-        .exceptionally(_ -> empty);
+        .handle((topology, failure) -> {
+          if (failure != null) {
+            return empty;
+          }
+          Closure closure = Closure.of(topology.map());
+          if (closure == Closure.STANDBY || closure == Closure.REPLACED) {
+            throw new HttpError(503, closure.code(), closure.reason());
+          }
+          return topology.lacksAShard() ? empty.with(PARTIAL, "true") : empty;
+        });
   }
 
   private static Response reply(Cluster cluster, List<Delivery> leased, long roomBytes) {

@@ -5,7 +5,10 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.mirror.MirrorStatus;
+import io.tidewater.protocol.mirror.Replaced;
 import java.util.List;
+import java.util.Locale;
 import tools.jackson.core.JsonGenerator;
 
 /** The cluster's statistics as JSON. */
@@ -30,6 +33,13 @@ public final class StatsForms {
           if (ClosedForRestore.backupOf(members.map()) != null) {
             out.writeBooleanProperty("restoring", true);
           }
+          if (Replaced.isClosed(members.map())) {
+            out.writeBooleanProperty("replaced", true);
+          }
+          MirrorStatus mirror = MirrorStatus.of(stats, members.map());
+          if (mirror != null) {
+            of(mirror).writeAsField(out, "mirror");
+          }
           out.writeNumberProperty("time_ms", stats.timeMillis());
           if (stats.countsLag() != null) {
             out.writeBooleanProperty("counts_lag", true);
@@ -45,6 +55,20 @@ public final class StatsForms {
             JsonObject.listing(
                 "nodes", stats.nodes(), node -> member(node.id(), members).and(of(node))))
         .and(JsonObject.listing("silent_nodes", stats.silent(), id -> member(id, members)));
+  }
+
+  public static JsonObject of(MirrorStatus mirror) {
+    return out -> {
+      out.writeStringProperty("state", mirror.state().name().toLowerCase(Locale.ROOT));
+      out.writeStringProperty("primary", String.join(",", mirror.primary()));
+      if (mirror.lagMillis() != null && mirror.asOfMillis() != null) {
+        out.writeNumberProperty("lag_ms", mirror.lagMillis());
+        out.writeNumberProperty("as_of_ms", mirror.asOfMillis());
+      }
+      out.writeArrayPropertyStart("troubles");
+      mirror.troubles().forEach(out::writeString);
+      out.writeEndArray();
+    };
   }
 
   private static void writeDebt(JsonGenerator out, NodeStats.Debt debt) {

@@ -22,6 +22,8 @@ export function showCluster(stats) {
   const troubles = [
     ...(lacksMostNodes(stats) ? [describeDoubt(stats.nodes.length, nodes.length)] : []),
     ...(stats.restoring ? ['The cluster takes and starts no job until its restore ends'] : []),
+    ...(stats.replaced ? ["A standby has taken this cluster's place, so it takes and starts no job"] : []),
+    ...(stats.mirror && stats.mirror.state !== 'promoted' ? describeStandby(stats.mirror) : []),
     ...(stats.refusing ? [stats.refusal] : []),
     ...unwell(nodes).map((node) => `Node ${node.id} (${node.address}): ${node.state}`),
     ...(stats.missing_shards.length
@@ -92,3 +94,8 @@ function nodeItem(node) {
 
 const shardItem = ({ id, name, tone, state }) =>
   el('li', { className: `pill ${tone}`, title: `${name}: ${state}` }, id === 0 ? 'control' : id);
+
+function describeStandby({ primary, lag_ms: lag, troubles }) {
+  const progress = lag === undefined ? 'has no whole copy yet' : `is ${(lag / 1000).toFixed(1)} s behind`;
+  return [`This standby of ${primary} takes and starts no job, and ${progress}`, ...troubles];
+}

@@ -897,6 +897,17 @@ components:
         format_held: {type: boolean, description: "With `format_wait`: an operator holds the format"}
         awaited_nodes: {type: array, items: {type: integer}, description: "With `format_wait`: up to eight nodes that are not known to run this release"}
         restoring: {type: boolean, description: "Present while the cluster is closed for a restore"}
+        replaced: {type: boolean, description: "Present once a standby has taken this cluster's place"}
+        mirror:
+          type: object
+          description: Present if the cluster is a standby, or was one
+          required: [state, primary, troubles]
+          properties:
+            state: {type: string, enum: [starting, copying, following, promoting, promoted]}
+            primary: {type: string, description: "Some of its nodes, separated by commas"}
+            lag_ms: {type: integer, format: int64, description: "It has all that was confirmed up to so long ago, or before its promotion. Absent until it has a whole copy"}
+            as_of_ms: {type: integer, format: int64, description: That moment}
+            troubles: {type: array, items: {type: string}}
         counts_lag: {type: boolean, description: "Present if the counts, the totals too, may be over a second old"}
         missing_shards: {type: array, items: {type: integer}}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

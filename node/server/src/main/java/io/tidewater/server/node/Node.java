@@ -32,6 +32,7 @@ import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.mirror.Primary;
 import io.tidewater.protocol.wire.Codec;
 import io.tidewater.relay.DrainMeter;
 import io.tidewater.relay.RelayTier;
@@ -155,6 +156,12 @@ public final class Node implements Side {
       throws IOException {
     disk.syncAll();
     return AddressBook.open(disk, settings.id(), settings.address(), settings.seeds(), random);
+  }
+
+  /** Lets the node be part of a standby. It comes before any event. */
+  public void mirrorThrough(Primary primary) {
+    log.mirrorThrough(primary);
+    control.mirrorThrough(primary);
   }
 
   /** Goes on from where the process's last life stood. It comes before any event. */

@@ -3,6 +3,8 @@ package io.tidewater.server.node;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.mirror.Ask;
+import io.tidewater.log.mirror.MirrorPage;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
@@ -49,6 +51,7 @@ class RecordFormatTest {
           "control.Identity",
           "control.MapCache$Saved",
           "log.lead.Sweeps$Cursor",
+          "log.mirror.Delta",
           "log.store.entry.Changes",
           "log.store.entry.Finished$Details",
           "log.store.entry.LogEntry$Columns",
@@ -104,6 +107,8 @@ class RecordFormatTest {
     declareStored();
     Set<String> stored = Set.copyOf(declarations);
     Node.families().forEach(this::declare);
+    declare(Ask.class);
+    declare(MirrorPage.class);
     declare(Handshake.class);
     declarations.removeAll(stored);
     assertPinned("messages.txt");

@@ -71,7 +71,7 @@ public final class Client implements Program {
   }
 
   /** Runs the action after the wait, if this life lasts that long. */
-  void after(long millis, Runnable action) {
+  public void after(long millis, Runnable action) {
     world.afterMillis(
         millis,
         () ->
@@ -84,7 +84,7 @@ public final class Client implements Program {
 
   /** Hears the result, or null for a failure, outside the future, which would swallow a throw. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  <T> void when(CompletableFuture<T> future, Consumer<@Nullable T> done) {
+  public <T> void when(CompletableFuture<T> future, Consumer<@Nullable T> done) {
     future.whenComplete((result, _) -> after(0, () -> done.accept(result)));
   }
 

@@ -41,6 +41,8 @@ public sealed interface Note
         Note.EndsOwed,
         Note.FollowedUp,
         Note.UnrecordedEnds,
+        Note.Standby,
+        Mirrored,
         Note.Numbered {
   /** What of a table's row must outlive its shard, as records that another can import. */
   default List<JobView> asRecords() {
@@ -119,6 +121,16 @@ public sealed interface Note
   /** Until then, jobs of the queues with this hash may have ended and left no record. */
   @Tag(6051)
   record UnrecordedEnds(int queueHash, long untilMillis) implements Note {}
+
+  /**
+   * A standby cluster copies this shard, unless it is silent until then. A time of 0 withdraws it.
+   */
+  @Tag(6204)
+  record Standby(long cluster, long untilMillis) implements Note {
+    public static Standby none(long standby) {
+      return new Standby(standby, 0);
+    }
+  }
 
   /** A bulk change counts on no job getting an earlier time from now on. */
   @Tag(473)

@@ -9,11 +9,13 @@ import io.tidewater.log.store.entry.Changes.Mark;
 import io.tidewater.log.store.entry.Changes.OutcomeBlock;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.FenceTable;
+import io.tidewater.log.store.entry.Mirrored;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Note.EndsHeld;
 import io.tidewater.log.store.entry.Note.EndsOwed;
 import io.tidewater.log.store.entry.Note.Imported;
 import io.tidewater.log.store.entry.Note.Numbered;
+import io.tidewater.log.store.entry.Note.Standby;
 import io.tidewater.log.store.entry.Note.TimePassed;
 import io.tidewater.log.store.entry.Note.TurnsShared;
 import io.tidewater.log.store.entry.Note.Used;
@@ -26,6 +28,7 @@ import io.tidewater.log.store.resend.SenderMarks;
 import io.tidewater.protocol.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,15 @@ public final class ShardTables {
     }
   }
 
+  /** The others speak of clients, leases and requests that mean nothing in another cluster. */
+  private static final Set<Class<? extends Note>> IN_STANDBY =
+      Set.of(
+          EndsOwed.class,
+          Note.UnrecordedEnds.class,
+          TimePassed.class,
+          Numbered.class,
+          TurnsShared.class);
+
   private final SenderMarks marks = new SenderMarks();
   private final FormatFourMarks formatFour = new FormatFourMarks(marks);
   private final RecentBulkCalls bulkCalls = new RecentBulkCalls(formatFour);
@@ -65,6 +77,10 @@ public final class ShardTables {
       new KeyedTable<>(EndsHeld::backup, row -> row.untilMillis() == 0, EndsHeld::none);
   private final KeyedTable<Long, EndsOwed> endsOwed =
       new KeyedTable<>(EndsOwed::number, row -> row.batches().isEmpty(), EndsOwed::none);
+  private final KeyedTable<Long, Standby> standbys =
+      new KeyedTable<>(Standby::cluster, row -> row.untilMillis() == 0, Standby::none);
+  private final KeyedTable<Boolean, Mirrored> mirrored =
+      new KeyedTable<>(_ -> true, Mirrored.NOTHING::equals, _ -> Mirrored.NOTHING);
   private final NumberTable<TimePassed> passed =
       new NumberTable<>(TimePassed::millis, TimePassed::new, (_, later) -> later);
   private final NumberTable<Numbered> numbered =
@@ -103,6 +119,8 @@ public final class ShardTables {
             new Listed<>(EndsOwed.class, endsOwed, STAY),
             new Listed<>(Note.FollowedUp.class, followUps, COPY),
             new Listed<>(Note.UnrecordedEnds.class, unrecordedEnds, COPY),
+            new Listed<>(Standby.class, standbys, COPY),
+            new Listed<>(Mirrored.class, mirrored, COPY),
             new Listed<>(TimePassed.class, passed, COPY),
             new Listed<>(Numbered.class, numbered, COPY),
             new Listed<>(Imported.class, imported, STAY),
@@ -164,6 +182,15 @@ public final class ShardTables {
 
   public List<Note> rowsForChildOfSplit() {
     return rowsOf(each -> each.onSplit == COPY);
+  }
+
+  public List<Note> rowsForStandby() {
+    return rowsOf(each -> IN_STANDBY.contains(each.kind));
+  }
+
+  /** What goes before the primary's {@link #rowsForStandby}. */
+  public List<Note> tombstonesInStandby() {
+    return tombstones().stream().filter(row -> IN_STANDBY.contains(row.getClass())).toList();
   }
 
   /** What goes before another replica's {@link #rows}, so that those replace these. */
@@ -262,6 +289,22 @@ public final class ShardTables {
 
   public List<EndsHeld> endsHeld() {
     return endsHeld.rows();
+  }
+
+  public boolean hasStandby() {
+    return !standbys.isEmpty();
+  }
+
+  public List<Standby> standbys() {
+    return standbys.rows();
+  }
+
+  public long standbyUntilMillis(long standby) {
+    return standbys.get(standby).untilMillis();
+  }
+
+  public Mirrored mirrored() {
+    return mirrored.get(true);
   }
 
   public Allowance allowanceOf(String queue) {

@@ -8,6 +8,7 @@ import io.tidewater.log.store.entry.Changes.Mark;
 import io.tidewater.log.store.entry.EntryBuilder;
 import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.LogEntry;
+import io.tidewater.log.store.entry.Mirrored;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.resend.RecentBulkCalls;
 import io.tidewater.protocol.Epoch;
@@ -35,6 +36,8 @@ class ShardTablesTest {
           owed(1),
           new Note.FollowedUp(new long[] {1, 2}),
           new Note.UnrecordedEnds(3, 5),
+          new Note.Standby(1, 5),
+          Mirrored.NOTHING.withStaged(List.of(4L)),
           new Note.TimePassed(5),
           new Note.Numbered(5),
           new Note.Imported(5),
@@ -58,6 +61,9 @@ class ShardTablesTest {
           owed(2),
           new Note.FollowedUp(new long[] {3, 4}),
           new Note.UnrecordedEnds(3, 6),
+          Note.Standby.none(1),
+          new Note.Standby(2, 6),
+          Mirrored.NOTHING.openedAt(6),
           new Note.TimePassed(6),
           new Note.Numbered(6),
           new Note.Imported(6),

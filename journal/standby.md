@@ -1,0 +1,80 @@
+# A standby cluster
+
+## The problem
+
+Only a backup survived the loss of a region. Tried as a new user would, with 157,000 jobs and 300 more a second, 2,068 saved jobs never ran, and the restore took three minutes.
+[The internals page](../docs/internals/mirror.md) has the design that was built.
+
+## The first design was wrong
+
+The plan was that a mirror is a split that never finishes: repeat `Pass`, commit its pages, and apply removals at a pass's end. It was dropped before any code, for a counterexample.
+
+A key has jobs 1, 2 and 3. The standby has 1. Then 1 finishes, 2 begins and ends between two passes, and 3 arrives in a page. If the region is lost now, the standby runs 1 and then 3, which is a hole.
+With removals first, a chain's step goes before its follow-up has come. Statuses have the same trouble in both directions: one may name a payload that has not come, or give a turn while the last holder is still there.
+A split never meets this, as it opens only after a pass over a parent that has stopped. A standby is opened at a moment that nobody chooses.
+
+So it moves between exact snapshots, and no rule of the shard has to be known to the mirror. It shares `Sequences`, the bitmap comparison and `PageInParts` with splits, but not `Pass` and `PageSource`.
+
+## Choices
+
+The alternatives were turned down from reading. None was built.
+
+| Question | Chosen | Turned down |
+|---|---|---|
+| Where do changes wait for their snapshot? | In records that are no jobs, under numbers that the primary skips | One entry, or a table in memory: a purge during an outage outgrows both. The leader's own memory or a file: its failover midway leaves a shard that is of no moment. A second copy of the shard: twice the disk |
+| Are small changes applied at once? | No. Every delta is staged, at one more commit a round | A fast path, beside which the slow one would hardly ever run |
+| How does the primary know what was removed? | Each replica lists the numbers that its entries touched, while there is a standby | The whole bitmap, which is 18 MB a round at 144 million jobs. A mark for each block of numbers: a drain of 4,000 types touches them all |
+| Who pulls? | Each shard's leader, through the Java client | A process of its own, which needs its own failover. The primary pushing, which would hold a secret of the standby's |
+| Whose ranges? | The primary's. An empty standby drops its shards and founds those | Splitting its own at the primary's bounds. Three shards against twelve differ by rounding, which makes slivers, and several would pull from one |
+| How does a promoted leader learn of its jobs? | A new `ShardLeader` in the same term | Feeding the import through its caches of lines, IDs and leases |
+| Running jobs? | Their leases stay, and lapse as after a lost dispatcher | Voiding them, which lets a key run in both regions at once |
+| A batch across shards? | The final job's shard confirms a count once the standby has it | Recounting at promotion: a missing part may have ended or never come. One snapshot of all shards, for which the slowest stops the rest |
+| Whose clock dates the lag? | The standby's, when it asks | The primary's, which adds the two regions' difference |
+| Where is the token? | In a file on each node | In the map, which clients get |
+
+**A backup did not become this walk.** A backup must restore into any shape and any later release, and a merge joins two histories. Snapshots keep ranges, numbers and the stored format. Nothing was deleted for it, so the feature only adds lines.
+
+## What the checks found
+
+| Found by | Bug |
+|---|---|
+| The simulator | A closed primary still took changes of policy, which the standby never got |
+| The simulator | The planner split a promoted standby's shards before they had their last snapshots. Those no longer matched the primary's, so a planned promotion became a forced one |
+| The simulator | After a planned promotion the reported moment was the latest shard's, and not the earliest's |
+| Reading | No token gets schedules with the map, so with tokens none would have been copied. `MirrorCommandTest` has one |
+
+Ten bugs were planted, and are in `rigs/simulator/mutants`. The seeds caught nine: six within the first four seeds, and the others at seeds 12, 24 and 46.
+The last two of those are the counterexample above, tentative records that stay and a delta that is taken for a snapshot, and both showed as a hole in an order key.
+Sixty seeds missed a standby that lacks the completions which are owed in notes. `StandbyTest` has that case.
+
+Once, HTTP clients were recorded on two real clusters of three nodes, with order keys, chains and batches. A node was killed every 8 s, on each side in turn, and after the sixth the whole primary.
+Of 4,851 saved jobs, 82 were within the lag. No other was lost or ran again after its completion, no key had a hole, and no batch ended early.
+
+## Figures
+
+Three nodes, a standby of one node and the generator shared three cores of a busy machine, with data in memory and no TLS. The kernel had no `netem`, so a proxy delayed the standby's traffic by 40 ms each way. That leaves out TCP's own behaviour on a long link.
+The workloads ran at scale 0.05, with payloads that do not compress.
+
+One run of `steady.json` had the standby frozen and running in turn, for 21 s each after 75 s of warming up. The primary still listed its touched numbers while the standby was frozen, so that small cost is in both columns.
+
+| | Frozen | Running |
+|---|---|---|
+| The primary's CPU, ms a second | 1,024, 994, 997 | 1,055, 1,041, 1,002 |
+| Enqueue p99, ms | 9.3, 8.6, 8.2 | 9.0, 9.2, 8.9 |
+| Bytes that crossed, of the payloads enqueued | | 6.1%, 6.2%, 6.2% |
+| Lag p99, ms | | 849, 840, 848 |
+
+At this rate much of a node's CPU is fixed, so the share may be larger at the full one.
+
+The rest are single runs. Through both brownouts, stretched to 20 and 25 s, the backlog reached 45,000, all of the payloads crossed at the worst, and the lag was at most 1,149 ms. It was 1,414 ms while the JVMs were new.
+That run was void, as the generator lagged, and its enqueue p99 was 90 ms from 7 s on. There was no run without a standby beside it. An earlier one shared its cores with another load, and the primary itself fell minutes behind. So did the standby.
+
+An idle cluster sent 456 bytes a second when empty, 416 with 105,000 jobs and 417 with 1,105,000. The standby made up 547 MB in 7.1 s. With the primary killed, the command took 4.4 s, and the first job was leased after 4.6 s.
+
+## What is left
+
+- **The full rate.** Nothing was run above a twentieth of it. One shard moves one page of at most 32 MB in a round trip and its transfer, and a page is encoded and encrypted in one piece on a thread that also serves clients. Whether that holds 75 MB/s a shard, and what it adds to enqueues, needs two real regions.
+- **A link that is too thin** gives no new snapshot until it has caught up, and a promotion then removes all that came since the last. A snapshot of only the records below some number would be sound while no successor, payload or tick lies beyond it.
+- **While a count waits for the standby,** its sender repeats it every 250 ms. That cost to batches was not measured.
+- The two limits on the operator's page that concern batches and SQS moves are known from reading, and have no test. The second would go if a moved message's ID shared the top bits of its hash, as a follow-up's does.
+- `tidewater chaos` has no standby, so real nodes under faults have had only the one short run above.

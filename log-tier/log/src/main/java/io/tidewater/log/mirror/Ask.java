@@ -1,0 +1,23 @@
+package io.tidewater.log.mirror;
+
+import io.tidewater.log.store.ShardStore;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.wire.Codec;
+
+/**
+ * What a standby's shard wants of the primary's.
+ *
+ * @param lastHash where its own range ends
+ * @param savedIndex that of the latest snapshot in its log
+ * @param recordBytes how much it takes in new records
+ * @param deltaBytes and in a {@link Delta}
+ */
+public record Ask(Cursor cursor, long lastHash, long savedIndex, int recordBytes, int deltaBytes) {
+  public static final Codec<Ask> CODEC = Codec.of(Ask.class);
+
+  /** For one shard's page, so that those of all the shards that a node leads fit its memory. */
+  public static int recordBytesMax(ShardStore store, ClusterMap map) {
+    int shardsLed = Math.ceilDiv(map.shards().size(), Math.max(1, map.members().size()));
+    return store.storage().fileBytesMax() / 2 / Math.max(1, shardsLed);
+  }
+}

@@ -1,0 +1,148 @@
+package io.tidewater.simulator.regions;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Policy;
+import io.tidewater.simulator.history.Check;
+import io.tidewater.simulator.regions.Ledger.Kind;
+import io.tidewater.simulator.regions.Ledger.Name;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Judges what a promoted standby has done by what the primary's clients were told.
+ *
+ * @param asOfMillis by its own word, it has all that was confirmed before this time of the world
+ * @param keptBeforeMillis and no job is lost that was confirmed before this one
+ */
+record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
+  /** The first promised job that has yet to run, if any. */
+  Optional<Name> unfinished() {
+    return ledger.entries().keySet().stream().filter(this::isOwed).findFirst();
+  }
+
+  private boolean isOwed(Name name) {
+    if (!wasKept(name)) {
+      return false;
+    }
+    return switch (name.kind()) {
+      case STEP -> !ledger.of(new Name(Kind.STEP, name.group(), Jobs.STEPS)).isDone();
+      case FINAL -> partsOf(name).stream().allMatch(this::wasKept) && !ledger.of(name).isDone();
+      case EDITED ->
+          ledger.entries().entrySet().stream()
+              .noneMatch(each -> isSameOrLater(each.getKey(), name) && each.getValue().isDone());
+      default -> !ledger.of(name).isDone();
+    };
+  }
+
+  private static boolean isSameOrLater(Name one, Name other) {
+    return one.kind() == other.kind()
+        && one.group() == other.group()
+        && one.number() >= other.number();
+  }
+
+  private boolean wasKept(Name name) {
+    return ledger.of(name).savedAtMillis() < keptBeforeMillis;
+  }
+
+  private List<Name> partsOf(Name last) {
+    return IntStream.range(0, ledger.partsByBatch().getOrDefault(last.group(), 0))
+        .mapToObj(part -> new Name(Kind.PART, last.group(), part))
+        .toList();
+  }
+
+  static Check checkFor(Name unfinished) {
+    return switch (unfinished.kind()) {
+      case STEP -> Check.FOLLOW_UPS_EXACT;
+      case FINAL -> Check.WORKFLOWS_END;
+      case EDITED -> Check.NEWEST_PAYLOAD_RUNS;
+      default -> Check.NO_SAVED_JOB_LOST;
+    };
+  }
+
+  void checkRuns() {
+    Map<Integer, Long> lastInKey = new HashMap<>();
+    for (Name name : ledger.standbyRuns()) {
+      // A worker that has lost its lease is told OK all the same, and may leave a newer job
+      // running.
+      boolean mayRunAgain =
+          name.kind() == Kind.EDITED || name.kind() == Kind.STEP || name.kind() == Kind.DOOMED;
+      Check.COMPLETED_STAYS_COMPLETED.require(
+          mayRunAgain || ledger.of(name).endedAtMillis() >= asOfMillis,
+          () -> name + " ended at " + ledger.of(name).endedAtMillis() + ", before " + asOfMillis);
+      if (name.kind() == Kind.ORDERED) {
+        Long last = lastInKey.put(name.group(), name.number());
+        Name before = new Name(Kind.ORDERED, name.group(), name.number() - 1);
+        Check.KEY_KEEPS_ITS_ORDER.require(
+            last == null
+                ? before.number() == 0 || ledger.of(before).mayHaveEnded()
+                : name.number() == last || name.number() == last + 1,
+            () -> name + " ran after " + last);
+      }
+    }
+  }
+
+  /** Every tick between the first and the last has run, and none of those that the lag excuses. */
+  void checkTicks(long everyMillis) {
+    long[] ticks =
+        ledger.entries().entrySet().stream()
+            .filter(each -> each.getKey().kind() == Kind.TICK && each.getValue().isDone())
+            .mapToLong(each -> each.getKey().number())
+            .sorted()
+            .toArray();
+    Check.ONE_JOB_A_TICK.require(
+        ledger.standbyRuns().stream().anyMatch(name -> name.kind() == Kind.TICK)
+            && Arrays.equals(
+                ticks,
+                LongStream.iterate(ticks[0], at -> at + everyMillis).limit(ticks.length).toArray()),
+        () -> "these have run: " + Arrays.toString(ticks));
+  }
+
+  void checkSettings(Region standby) {
+    Policy policy = standby.map().policies().getOrDefault(Jobs.typeOf(Kind.HELD), Policy.EMPTY);
+    double weight = Objects.requireNonNullElse(policy.weight(), 0.0);
+    ledger
+        .weights()
+        .forEach((confirmed, atMillis) ->
+            Check.STANDBY_HAS_SETTINGS.require(
+                atMillis >= keptBeforeMillis || weight >= confirmed,
+                () -> "the weight is " + weight + ", not " + confirmed));
+  }
+
+  /** Dead letters, results and remembered IDs, for a sample of those that had ended. */
+  void checkRemains(Region standby) {
+    for (Kind kind : List.of(Kind.DOOMED, Kind.KEPT)) {
+      List<Name> ended =
+          ledger.entries().keySet().stream()
+              .filter(name -> name.kind() == kind && ledger.of(name).endedAtMillis() < asOfMillis)
+              .toList();
+      for (int i = ended.size() - 1; i >= 0; i -= 1 + (ended.size() - i) / 4) {
+        checkRemainsOf(ended.get(i), standby);
+      }
+    }
+  }
+
+  private void checkRemainsOf(Name name, Region standby) {
+    String id = Jobs.idOf(name);
+    JobView view = standby.call(core -> core.lookUp(Jobs.QUEUE, id)).join().orElse(null);
+    if (name.kind() == Kind.DOOMED) {
+      Check.DEAD_LETTERS_EXACT.require(
+          view != null && view.state() == JobView.State.DEAD, () -> name + " is " + view);
+      return;
+    }
+    Check.STANDBY_HAS_RESULTS.require(
+        view != null
+            && view.end() != null
+            && Arrays.equals(view.end().result(), id.getBytes(UTF_8)),
+        () -> name + " is " + view);
+    String answer = standby.enqueue(Jobs.of(name, 0, 0));
+    Check.DEDUP_LINEARIZABLE.require(answer.equals("DUPLICATE"), () -> name + " is " + answer);
+  }
+}

@@ -1,0 +1,227 @@
+package io.tidewater.simulator.regions;
+
+import io.tidewater.protocol.Closure;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
+import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.mirror.MirrorStatus;
+import io.tidewater.protocol.mirror.MirrorStatus.State;
+import io.tidewater.server.node.Node;
+import io.tidewater.simulator.history.Check;
+import io.tidewater.simulator.regions.Ledger.Kind;
+import io.tidewater.simulator.regions.Ledger.Name;
+import io.tidewater.simulator.regions.Shape.Ending;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** One seed's run: mirror a loaded cluster under faults, promote the standby, and audit it. */
+public final class TwoRegions {
+  private static final long RECOVERY_MILLIS_MAX = 60_000;
+  private static final long PROMOTION_MILLIS_MAX = 10_000;
+  private static final long CALM_LAG_MILLIS_MAX = 2_000;
+  private static final long TICK_MILLIS = 300;
+  private static final Name PROBE = new Name(Kind.PLAIN, 1, 0);
+
+  private final World world;
+  private final Shape shape;
+  private final Ledger ledger = new Ledger();
+  private final Region primary;
+  private final Region standby;
+  private final Producers producers;
+
+  public TwoRegions(World world) {
+    this.world = world;
+    shape = Shape.draw(world.random().split());
+    world.trace(shape.toString());
+    world.network().useCodec(Node.codec());
+    primary = new Region(world, shape, 0, 3, 0);
+    standby = new Region(world, shape, 10, shape.standbyNodes(), shape.standbyAheadMillis());
+    producers = new Producers(world, shape, primary.clients().program(), ledger);
+  }
+
+  /** Throws if a check fails. */
+  public void play() {
+    primary.found();
+    standby.found();
+    startLoad();
+    world.runFor(world.random().nextLong(4_000));
+    startMirror();
+    if (shape.splits()) {
+      world.afterMillis(world.random().nextLong(shape.loadMillis()), primary::addNode);
+    }
+    var primaryFaults = new RegionFaults(world, primary, standby);
+    var standbyFaults = new RegionFaults(world, standby, primary);
+    if (shape.faults()) {
+      primaryFaults.start();
+      standbyFaults.start();
+    }
+    watchLag();
+    primaryFaults.end();
+    await(Check.STANDBY_CATCHES_UP, () -> standby.status().state() == State.FOLLOWING);
+    Check.STANDBY_RUNS_NOTHING.require(
+        ledger.standbyRuns().isEmpty(), ledger.standbyRuns()::toString);
+    boolean isCalm = shape.ending() == Ending.PLANNED || !shape.faults() || world.chance(0.5);
+    if (isCalm) {
+      standbyFaults.end();
+      standby.awaitReady();
+    }
+    endPrimary();
+    long beganAtMillis = world.nowMillis();
+    promote();
+    Check.PROMOTED_IN_TIME.require(
+        !isCalm || shape.splits() || world.nowMillis() - beganAtMillis < PROMOTION_MILLIS_MAX,
+        () -> "it took " + (world.nowMillis() - beganAtMillis) + " ms");
+    standbyFaults.end();
+    producers.stop();
+    standby.awaitReady();
+    audit();
+  }
+
+  private void startLoad() {
+    set(
+        primary,
+        new TypeName(Jobs.QUEUE, TypeName.ANY),
+        Policy.EMPTY.withRetries(Collections.nCopies(50, 100L)));
+    set(
+        primary,
+        Jobs.typeOf(Kind.KEPT),
+        Policy.EMPTY.withRemember(600_000L).withKeepFinished(600_000L));
+    set(primary, Jobs.typeOf(Kind.PLAIN), Policy.EMPTY.withConcurrency(20));
+    var schedule =
+        new Schedule(
+            "",
+            Schedule.DEFAULT_ZONE,
+            TICK_MILLIS,
+            Jobs.of(new Name(Kind.TICK, 0, 0), 0, 0).withId(""));
+    primary
+        .call(core -> core.control(id -> new ControlRequest.PutSchedule(id, "tick", schedule)))
+        .join();
+    var _ = new Workers(world, primary.clients().program(), ledger, /* isAtStandby= */ false);
+    var _ = new Workers(world, standby.clients().program(), ledger, /* isAtStandby= */ true);
+    producers.start();
+  }
+
+  private void set(Region region, TypeName name, Policy policy) {
+    await(
+        Check.EVERY_CALL_ANSWERED, () -> region.change(name, new PolicyChange(policy, List.of())));
+  }
+
+  private void startMirror() {
+
+    standby.follow(primary);
+    await(
+        Check.STANDBY_CATCHES_UP,
+        () -> standby.status().state() != State.STARTING && standby.map().coversAllHashes());
+    String answer = standby.enqueue(Jobs.of(PROBE, 0, 0));
+    Check.STANDBY_RUNS_NOTHING.require(answer.equals(Closure.STANDBY.code()), () -> answer);
+  }
+
+  private void watchLag() {
+    boolean isCalm = !shape.faults() && !shape.splits();
+    await(Check.STANDBY_CATCHES_UP, () -> !isCalm || isFresh());
+    for (long left = shape.loadMillis(); left > 0; left -= 100) {
+      world.runFor(100);
+      Check.STANDBY_CATCHES_UP.require(!isCalm || isFresh(), () -> standby.status().toString());
+    }
+  }
+
+  private boolean isFresh() {
+    Long lag = standby.status().lagMillis();
+    return lag != null && lag <= CALM_LAG_MILLIS_MAX;
+  }
+
+  private void endPrimary() {
+    world.count("ending " + shape.ending());
+    switch (shape.ending()) {
+      case PLANNED -> primary.awaitReady();
+      case LOST -> world.runFor(world.random().nextLong(2_000));
+      case LOST_WHILE_CATCHING_UP -> {
+        world.network().partition(primary.ids(), standby.ids());
+        world.runFor(world.random().nextLong(2_000, 6_000));
+        world.network().heal();
+        world.runFor(world.random().nextLong(2_000));
+      }
+      case LOST_IN_PARTS -> {
+        primary.nodes().stream()
+            .filter(Host::isUp)
+            .forEach(host -> host.program().withholdPagesOfFirstShard());
+        world.runFor(world.random().nextLong(1_000, 4_000));
+      }
+    }
+    if (shape.ending() != Ending.PLANNED) {
+      primary.nodes().forEach(Host::powerLoss);
+      primary.clients().powerLoss();
+    }
+  }
+
+  private void promote() {
+    standby.promote();
+    await(Check.PROMOTED_IN_TIME, () -> standby.status().state() == State.PROMOTED);
+  }
+
+  private void audit() {
+    await(Check.PROMOTED_IN_TIME, () -> standby.status().state() == State.PROMOTED);
+    MirrorStatus status = standby.status();
+    boolean isPlanned = shape.ending() == Ending.PLANNED;
+    Check.PLANNED_PROMOTION_LOSES_NOTHING.require(
+        status.lostNothing() == isPlanned, status::toString);
+    long asOfMillis =
+        Objects.requireNonNull(status.asOfMillis())
+            - Host.EPOCH_MILLIS
+            - shape.standbyAheadMillis();
+    var audit = new PromotionAudit(ledger, asOfMillis, isPlanned ? Ledger.NEVER : asOfMillis);
+    audit.checkSettings(standby);
+    if (!isPlanned) {
+      returnPrimary();
+    }
+    set(standby, Jobs.typeOf(Kind.HELD), Policy.EMPTY.withPaused(false));
+    // Delayed jobs that are still to run would otherwise escape the audit.
+    world.runFor(5_000 + Math.max(0, -shape.standbyAheadMillis()));
+    if (!holdsInTime(() -> audit.unfinished().isEmpty())) {
+      Name name = audit.unfinished().orElseThrow();
+      PromotionAudit.checkFor(name)
+          .require(false, () -> name + " never ran; as of " + asOfMillis + standby.describe());
+    }
+    audit.checkRuns();
+    audit.checkTicks(TICK_MILLIS);
+    audit.checkRemains(standby);
+    if (isPlanned) {
+      String answer = primary.enqueue(Jobs.of(PROBE, 0, 0));
+      Check.PLANNED_PROMOTION_LOSES_NOTHING.require(
+          answer.equals(Closure.REPLACED.code()), () -> answer);
+    }
+    Check.STANDBY_RUNS_NOTHING.require(
+        !ledger.of(PROBE).ranAtStandby(), () -> "it ran the old primary's job");
+  }
+
+  /** With no workers, so it still has its jobs. */
+  private void returnPrimary() {
+    primary.nodes().forEach(Region::restart);
+    primary.clients().start();
+    primary.awaitReady();
+    primary.enqueue(Jobs.of(PROBE, 0, 0));
+  }
+
+  private void await(Check check, BooleanSupplier condition) {
+    check.require(
+        holdsInTime(condition),
+        () -> shape + " " + standby.status() + primary.describe() + standby.describe());
+  }
+
+  private boolean holdsInTime(BooleanSupplier condition) {
+    long deadlineMillis = world.nowMillis() + RECOVERY_MILLIS_MAX;
+    while (!condition.getAsBoolean()) {
+      if (world.nowMillis() >= deadlineMillis) {
+        return false;
+      }
+      world.runFor(100);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,193 @@
+package io.tidewater.simulator.regions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.Selections;
+import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.JobPage;
+import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.PartId;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.mirror.MirrorStatus;
+import io.tidewater.server.node.Node;
+import io.tidewater.simulator.regions.Ledger.Kind;
+import io.tidewater.simulator.regions.Ledger.Name;
+import io.tidewater.world.Host;
+import io.tidewater.world.World;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the seeded runs of two regions do not reach. */
+class StandbyTest {
+  private final World world = new World(1);
+  private final Region primary = new Region(world, shape(24 << 20), 0, 3, 0);
+  private int serial;
+
+  private static Shape shape(long quotaBytes) {
+    return new Shape(Shape.Ending.PLANNED, false, 1, false, quotaBytes, 1 << 20, 0, 0, 0, 0);
+  }
+
+  private Region standbyWith(long quotaBytes) {
+    world.network().useCodec(Node.codec());
+    Region standby = new Region(world, shape(quotaBytes), 10, 1, 0);
+    primary.found();
+    standby.found();
+    standby.follow(primary);
+    awaitCopy(standby);
+    return standby;
+  }
+
+  private void enqueue(int count, int bytes) {
+    for (int i = 0; i < count; i++) {
+      var job = Jobs.of(new Name(Kind.PLAIN, 0, ++serial), 0, bytes);
+      primary.clients().program().core().enqueue(job, Region.listenerFor(_ -> {}));
+    }
+    primary.call(core -> core.drained());
+  }
+
+  private void purge() {
+    var sweep = new Sweep(Operation.PURGE, Selections.all(), false);
+    for (String cursor = ""; cursor != null; ) {
+      String from = cursor;
+      JobPage page = primary.call(core -> core.sweep(sweep, 1_000, from)).join();
+      cursor = page.cursor();
+    }
+  }
+
+  private void await(BooleanSupplier condition, Region standby) {
+    for (int left = 600; !condition.getAsBoolean(); left--) {
+      assertThat(left).as(standby::describe).isPositive();
+      world.runFor(100);
+    }
+  }
+
+  private void awaitCopy(Region standby) {
+    long now = Host.EPOCH_MILLIS + world.nowMillis();
+    await(() -> standby.status().asOfMillis() instanceof Long asOf && asOf > now, standby);
+    world.runFor(200);
+  }
+
+  private static long unfinishedIn(Region region) {
+    return region.stats().nodes().stream()
+        .flatMap(node -> node.replicas().stream())
+        .filter(NodeStats.Replica::leading)
+        .mapToLong(NodeStats.Replica::unfinished)
+        .sum();
+  }
+
+  private long bytesPulledWhileIdle(Region standby) {
+    awaitCopy(standby);
+    RegionNode node = standby.nodes().getFirst().program();
+    long before = node.pulledBytes();
+    world.runFor(7_500);
+    return node.pulledBytes() - before;
+  }
+
+  @Test
+  void anIdleBacklogCostsNoTraffic() {
+    Region standby = standbyWith(24 << 20);
+    long whenEmpty = bytesPulledWhileIdle(standby);
+    enqueue(10_000, 0);
+
+    assertThat(bytesPulledWhileIdle(standby)).isPositive().isLessThan(whenEmpty * 5 / 4);
+    assertThat(unfinishedIn(standby)).isEqualTo(10_000);
+  }
+
+  @Test
+  void aPurgeThatThePrimaryNoLongerRemembersIsFollowed() {
+    Region standby = standbyWith(24 << 20);
+    enqueue(5_000, 0);
+    awaitCopy(standby);
+
+    world.network().partition(primary.ids(), standby.ids());
+    purge();
+    enqueue(10, 0);
+    world.runFor(5_000);
+    primary.nodes().forEach(Host::powerLoss);
+    primary.nodes().forEach(Region::restart);
+    world.network().heal();
+
+    awaitCopy(standby);
+    await(() -> unfinishedIn(standby) == 10, standby);
+  }
+
+  @Test
+  void aBatchEndsThoughItsShardFellBehindItsParts() {
+    Region standby = standbyWith(24 << 20);
+    var ledger = new Ledger();
+    List<Name> finals =
+        IntStream.range(0, 20).mapToObj(batch -> new Name(Kind.FINAL, batch, 0)).toList();
+    for (Name last : finals) {
+      primary.enqueue(Jobs.of(last, 0, 0).waiting(Awaits.of(1), null));
+      JobView view =
+          primary.call(core -> core.lookUp(Jobs.QUEUE, Jobs.idOf(last))).join().orElseThrow();
+      String batch =
+          Objects.requireNonNull(view.job().batch())
+              .handle(Jobs.QUEUE, view.key().hash())
+              .toString();
+      primary.enqueue(
+          Jobs.of(new Name(Kind.PART, last.group(), 0), 0, 0).withId(PartId.of(batch, 0)));
+    }
+    awaitCopy(standby);
+
+    primary.nodes().forEach(host -> host.program().withholdPagesOfFirstShard());
+    var _ = new Workers(world, primary.clients().program(), ledger, /* isAtStandby= */ false);
+    world.runFor(5_000);
+    primary.nodes().forEach(Host::powerLoss);
+    standby.promote();
+    var _ = new Workers(world, standby.clients().program(), ledger, /* isAtStandby= */ true);
+
+    await(() -> unfinishedIn(standby) == 0, standby);
+    assertThat(ledger.standbyRuns()).containsAnyElementsOf(finals);
+  }
+
+  @Test
+  void aFullStandbySaysSoAndFollowsTheDrain() {
+    Region standby = standbyWith(4 << 20);
+    enqueue(6_000, 1_000);
+    assertThat(unfinishedIn(primary)).isEqualTo(6_000);
+    await(() -> standby.status().troubles().toString().contains("no room"), standby);
+
+    purge();
+    enqueue(10, 0);
+
+    awaitCopy(standby);
+    await(() -> unfinishedIn(standby) == 10 && standby.status().troubles().isEmpty(), standby);
+  }
+
+  @Test
+  void jobsThatThePrimaryHasLostStayAtTheStandby() {
+    Region standby = standbyWith(24 << 20);
+    Host<RegionNode> survivor = primary.nodes().getFirst();
+    survivor.powerLoss();
+    enqueue(100, 0);
+    awaitCopy(standby);
+
+    for (Host<RegionNode> host : primary.nodes().subList(1, 3)) {
+      host.powerLoss();
+      host.drive().wipe();
+    }
+    primary.nodes().forEach(Region::restart);
+    world.runFor(15_000);
+    for (ClusterMap.Shard group : primary.map().groups()) {
+      survivor.connect(_ -> {}).send(new ControlRequest.AcceptRisk(1, group.id()));
+    }
+    primary.awaitReady();
+    world.runFor(5_000);
+    enqueue(200, 0);
+    assertThat(unfinishedIn(primary)).isEqualTo(200);
+
+    await(() -> standby.status().troubles().toString().contains("accepted a loss"), standby);
+    standby.promote();
+    await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
+    assertThat(standby.status().lostNothing()).isFalse();
+    assertThat(unfinishedIn(standby)).isEqualTo(100);
+  }
+}
