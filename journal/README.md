@@ -119,6 +119,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Where does a busy node wait? | [pacing](pacing.md) |
 | Which thread owns a socket, and when is it read? | [loops-and-beats](loops-and-beats.md) |
 | How is the beat set, and what do callers get who wait for each enqueue? | [waiting-callers](waiting-callers.md) |
+| Which packets can go, and when should the beat grow? | [beat-by-need](beat-by-need.md) |
 | How many packets does a job take? | [packets-of-a-job](packets-of-a-job.md) |
 | How does the main job compare with 0.4.0? | [figures-at-a445ebd8](figures-at-a445ebd8.md) |
 | What did each step of the fast path gain? | [fast-path-steps](fast-path-steps.md) |

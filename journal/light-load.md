@@ -2,7 +2,7 @@
 
 ## The problem
 
-Most clusters carry far less than 45,000 jobs a second. The aim was to halve what a node costs at 400 to 1,600 a second, and to keep its latency. **It is missed, and nothing was changed.**
+Most clusters carry far less than 45,000 jobs a second. The aim was to halve what a node costs at 400 to 1,600 a second, and to keep its latency. **It is missed.** The beat of 2 ms was [taken up later](beat-by-need.md#light-load).
 
 ## The measurement
 

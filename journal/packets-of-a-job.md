@@ -81,4 +81,4 @@ Calm at scale 0.5, the kernel takes 12.5 of the producers' 16.5 µs and 5.5 of t
 What is left is paid for each beat. A node's threads wake 13 times in one, and on these virtual machines a wake-up costs both sides about 35 µs in all. With beats of 2 ms that is 14 µs a job at 45,000 a second.
 So the aims for the median and for CPU pull against each other.
 
-Peers' connections carry messages one way, so they are acknowledged by packets of their own. Answering an entry on the connection that brought it would save up to half of the peers' packets on a large cluster. It is not built.
+Peers' connections carry messages one way, so they are acknowledged by packets of their own. Answering an entry on the connection that brought it would save up to half of the peers' packets on a large cluster. It was [built later](beat-by-need.md).
