@@ -54,6 +54,8 @@ An export read on to every follow-up, as it does for a redriven job. So it could
 | Keep a marker for every step, and follow them all | The disk grows with the chains' rate, and an endless chain is never caught |
 | Keep the steps from before the hold as markers, and their follow-ups whole | Chosen. Disk and time are bounded by what was there when the backup began |
 
+`BackupOfChainsTest` shows both on the code before: ends that came twice, and with order keys 64 of 384 that never came. Its first form was too small to span two pages, and took a step that waited out its recorded lease for a lost one.
+
 The simulator reads such backups amid its faults (`ChainBackups`): 45 seeds judged 132, and none failed. At first it missed a planted bug in all of 12 seeds, as it read too soon after the hold. With a pause there, 7 of 12 catch it.
 It restores none of them, and has neither order keys nor batches in them. Real nodes' tests have those, and `SalvagedBatchTest` has the salvage.
 

@@ -6,8 +6,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.JobRequest;
+import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.Delivery;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import java.io.ByteArrayOutputStream;
@@ -29,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackupOfChainsTest {
   private static final int TREES = 24;
   private static final int DEPTH = 4;
-  private static final int JOBS_BETWEEN_TREES = 150;
+  private static final int JOBS_BETWEEN_TREES = 600;
 
   @TempDir Path folder;
 
@@ -90,14 +92,42 @@ class BackupOfChainsTest {
         client.leases().report(due.stream().map(BackupOfChainsTest::completion).toList()).join();
       }
 
+      // A step whose lease was on record waits for that to end, and stands for all its paths.
+      for (JobView step : waitingIn(client, "steps")) {
+        assertThat(step.state()).isEqualTo(JobView.State.DELAYED);
+        addEnds(new String(step.job().payload(), UTF_8), ends);
+      }
+
       assertThat(ends).doesNotHaveDuplicates().hasSize(TREES << DEPTH);
-      assertThat(lease(client, "endless", 1_000)).hasSize(1);
+      assertThat(waitingIn(client, "endless")).hasSize(1);
     }
   }
 
+  private static List<JobView> waitingIn(Tidewater client, String queue) {
+    List<JobView> jobs = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      var page = client.admin().listWaiting(Selections.queue(queue), 1_000, cursor);
+      jobs.addAll(page.jobs());
+      cursor = page.cursor();
+    }
+    return jobs;
+  }
+
+  private static void addEnds(String path, List<String> ends) {
+    if (isEnd(path)) {
+      ends.add(path);
+    } else {
+      addEnds(path + "a", ends);
+      addEnds(path + "b", ends);
+    }
+  }
+
+  private static boolean isEnd(String path) {
+    return path.length() - path.indexOf(':') > DEPTH;
+  }
+
   private static JobRequest step(String path) {
-    boolean isEnd = path.length() - path.indexOf(':') > DEPTH;
-    return JobRequest.of("t", path).queue(isEnd ? "ends" : "steps");
+    return JobRequest.of("t", path).queue(isEnd(path) ? "ends" : "steps");
   }
 
   private static void run(Tidewater client, Delivery job) {
