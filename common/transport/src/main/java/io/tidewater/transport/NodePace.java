@@ -142,7 +142,8 @@ public final class NodePace implements Pace {
       return 0;
     }
     long ofLoad = readsPerSecond < USUAL_READS_PER_SECOND ? BEAT_NANOS_LIGHT : BEAT_NANOS_USUAL;
-    long wanted = (long) Math.min(ofLoad * Math.max(1, lateNanos / LATE_NANOS_BORNE), beatNanosMax);
+    long wanted =
+        Math.min((long) (ofLoad * Math.max(1, lateNanos / LATE_NANOS_BORNE)), beatNanosMax);
     // Visits are underestimated on many nodes, and a starved node may take more of a long one.
     return Math.min(wanted, ofVisit >= BEAT_NANOS_USUAL ? 2 * ofVisit : ofVisit);
   }

@@ -86,7 +86,7 @@ class WayBackTest implements Acceptor {
       }
       assertThat(wayOf(new ConsensusMessage.Urgent(List.of(), null))).isEqualTo(Way.OWN);
 
-      nowNanos += TimeUnit.SECONDS.toNanos(1);
+      nowNanos = TimeUnit.SECONDS.toNanos(1);
       peers.tick();
       assertThat(wayOf(ACK)).isEqualTo(Way.OWN);
     }
