@@ -57,8 +57,9 @@ Seeds 1 to 3, with the two builds in turn and four cores for the load. The machi
 | Its return | 1,050, 635, 495 | 743, 542, 562 | 500 |
 | A stop, the start after it, and a drain; one run | | 589, 507, 144 | 500 |
 
-**So the script shows no gain at a kill, and only the drain met its aim.** The traced builds had 959 and 1,110 ms at the kill, and 571 and 459 at the return. Before the reserve grew ahead, a restart of two nodes in turn had 571, 837, 485 and 769, and a drain of one of four 618.
+**So the script shows no gain at a kill, and here only the drain met its aim.** The traced builds had 959 and 1,110 ms at the kill, and 571 and 459 at the return. Before the reserve grew ahead, a restart of two nodes in turn had 571, 837, 485 and 769, and a drain of one of four 618.
 Six nodes on disks, in one run on a noisy host, had 1,580 and 614.
+On an idle machine at 93f9752a0, seeds 2 and 3, the kill cost 1,550 and 934 ms and the return 226 and 356, which meets that aim. No earlier build ran beside them.
 
 None of the runs in the table was traced. What their lines for each second show:
 
