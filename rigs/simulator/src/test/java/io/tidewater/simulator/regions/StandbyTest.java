@@ -49,7 +49,7 @@ class StandbyTest {
       var job = Jobs.of(new Name(Kind.PLAIN, 0, ++serial), 0, bytes);
       primary.clients().program().core().enqueue(job, Region.listenerFor(_ -> {}));
     }
-    primary.call(core -> core.drained());
+    primary.call(core -> core.drained()).join();
   }
 
   private void purge() {
@@ -70,7 +70,7 @@ class StandbyTest {
 
   private void awaitCopy(Region standby) {
     long now = Host.EPOCH_MILLIS + world.nowMillis();
-    await(() -> standby.status().asOfMillis() instanceof Long asOf && asOf > now, standby);
+    await(() -> Objects.requireNonNullElse(standby.status().asOfMillis(), 0L) > now, standby);
     world.runFor(200);
   }
 
