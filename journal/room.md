@@ -114,6 +114,16 @@ Three other seeds of twelve nodes made 390 to 492 dials. Seed 1 of three nodes s
 
 **The workers that were blamed in an overload were probably not sound.** Of 610 warnings among 48 servers, 487 named one generator's process, and 12 of 14 did among six. Those generators were saturated, so their workers did stall. `FaultyWorkers` is unchanged.
 
+## Twelve nodes still fail
+
+The figures above are from just before the last rebase. At 672ab1d56 and b47616e1f, `PastCapacityTest` with twelve nodes fails: after the recovery the enqueue p99 is 41 ms, against 25. It makes 1,016 dials, and finishes 4,059 jobs/s. The trace has three steps.
+
+1. From the tenth second of the overload, the team that also holds the control group loses its leaders again and again, and lags by up to 1.9 s. Why is not traced.
+2. The control group reaches term 16, and each new leader has forgotten the overload. So it moves roles during the recovery.
+3. Nodes 11, 6 and 7 are each full for a while, probably with a seat's backlog, and give up their roles. Two are called slow. A seat's move then falls into the seconds that the test measures.
+
+Start with the first. Next, a node that is full from draining should keep its seat, as any other would be full too.
+
 ## What is left
 
 - The governor's meters are still classes of their own: `LagProbe`, `CpuShortage`, `LagTolerance` and `DrainMeter`. Busy time cannot replace them, as it does not say whether holding senders would help a delivery ([one-governor.md](one-governor.md)).
