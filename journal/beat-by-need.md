@@ -88,6 +88,11 @@ That test offers twice the capacity that it finds, which rose from 720 to 871. E
 
 A link that loses packets passes for a slow node. `LargePacketTest`'s producer had not left such a link after 10 s on 43 of 200 seeds before, on 66 with the quicker of two samples, and on 52 with the quickest of four, which was kept.
 
+## Taken back
+
+Two of those steps cost more latency than their CPU was worth, and are no longer in the product. The keener rule of 0882acc65 doubled the median enqueue on nodes that were keeping up, so the first rule stands.
+The light load's beat of 0a0f13b83 saved a ninth of the CPU for 1.5 to 2.5 ms, where the aim was to keep that latency. Both are in those commits. What is left was not timed again.
+
 ## Left out
 
 **[Spreading clients' timers](beat-by-need-spread.patch).** Workers that connected together all probe in the same moment every 30 s (`Peer.upkeep`), and those whose jobs hang together renew together.

@@ -25,19 +25,14 @@ public final class NodePace implements Pace {
   private static final long BEAT_NANOS_MAX = 1 << 24;
   private static final long HARMLESS_NANOS_MAX = 1 << 23;
 
-  /** With fewer reads a beat would gather next to nothing. */
-  private static final double LIGHT_READS_PER_SECOND = 250;
-
+  /** With fewer reads a beat saves little CPU, and nearly doubles an enqueue's time. */
   private static final double USUAL_READS_PER_SECOND = 500;
 
   /** Fewer clients, if they come back too soon for a light load's beat, wait for each answer. */
   private static final int CROWD_CLIENTS_MIN = 12;
 
-  /**
-   * The beat doubles at twice this, when an enqueue's eight waits for a thread outlast its wait for
-   * the beat.
-   */
-  private static final double LATE_NANOS_BORNE = 175_000;
+  /** An enqueue waits for a thread some eight times, and on average for half a beat. */
+  private static final int BEAT_PER_LATENESS = 16;
 
   /** The beats over which lateness is averaged, so that a single pause counts for little. */
   private static final int LATENESS_MEMORY = 256;
@@ -60,8 +55,8 @@ public final class NodePace implements Pace {
   private double lateNanos;
 
   /**
-   * At least {@code beatsPerVisit} beats pass between two reads from the average client, or half as
-   * many on a starved node, unless the owner knows a longer beat to be harmless.
+   * At least {@code beatsPerVisit} beats pass between two reads from the average client, unless the
+   * owner knows a longer beat to be harmless.
    */
   public NodePace(int beatsPerVisit, LongSupplier harmlessNanos) {
     this(beatsPerVisit, harmlessNanos, NodePace::wallNanos);
@@ -127,7 +122,7 @@ public final class NodePace implements Pace {
     double readsPerSecond = reads * 1e9 / elapsedNanos;
     long ofVisit = (long) (elapsedNanos * clients / Math.max(1, roundTrips) / beatsPerVisit);
     boolean isBorne = clients >= CROWD_CLIENTS_MIN || ofVisit >= BEAT_NANOS_LIGHT;
-    long ofClients = isBorne ? worthwhileNanos(readsPerSecond, ofVisit) : 0;
+    long ofClients = isBorne ? Math.min(ofVisit, worthwhileNanos(readsPerSecond)) : 0;
     long harmless = reads == 0 ? 0 : Math.min(harmlessNanos.getAsLong(), HARMLESS_NANOS_MAX);
     long nanos = Math.max(ofClients, harmless);
     if (nanos >= BEAT_NANOS_MIN) {
@@ -136,15 +131,11 @@ public final class NodePace implements Pace {
     return readsPerSecond >= BUSY_READS_PER_SECOND ? BEAT_NANOS_MIN : 0;
   }
 
-  /** How long a beat pays at this load, of those that a client's visit has room for. */
-  private long worthwhileNanos(double readsPerSecond, long ofVisit) {
-    if (readsPerSecond < LIGHT_READS_PER_SECOND) {
+  private long worthwhileNanos(double readsPerSecond) {
+    if (readsPerSecond < USUAL_READS_PER_SECOND) {
       return 0;
     }
-    long ofLoad = readsPerSecond < USUAL_READS_PER_SECOND ? BEAT_NANOS_LIGHT : BEAT_NANOS_USUAL;
-    long wanted =
-        Math.min((long) (ofLoad * Math.max(1, lateNanos / LATE_NANOS_BORNE)), beatNanosMax);
-    // Visits are underestimated on many nodes, and a starved node may take more of a long one.
-    return Math.min(wanted, ofVisit >= BEAT_NANOS_USUAL ? 2 * ofVisit : ofVisit);
+    long ofShortage = (long) (BEAT_PER_LATENESS * lateNanos);
+    return Math.min(Math.max(BEAT_NANOS_USUAL, ofShortage), beatNanosMax);
   }
 }

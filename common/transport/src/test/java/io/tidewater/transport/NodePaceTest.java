@@ -27,8 +27,8 @@ final class NodePaceTest {
     "a few who each wait for an answer, 8, 6000, 0",
     "many who each wait for an answer, 64, 40000, 524288",
     "a crowd that is nearly idle, 300, 200, 0",
-    "a few with a light load, 8, 400, 2097152",
-    "a crowd with a light load, 300, 350, 2097152",
+    "a few with a light load, 8, 400, 0",
+    "a crowd with a light load, 300, 350, 0",
     "a thin crowd, 300, 1600, 4194304",
     "a busy crowd, 300, 15000, 2097152"
   })
@@ -44,9 +44,9 @@ final class NodePaceTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "prompt but for one long pause, 3000, 100, 4194304",
-    "short of CPU, 3000, 500, 8388608",
+    "short of CPU, 3000, 700, 8388608",
     "starved, 3000, 5000, 16777216",
-    "starved and with clients that come back soon, 60, 5000, 8388608"
+    "starved and with clients that come back soon, 60, 5000, 4194304"
   })
   void theBeatGrowsWhileTheThreadIsLateForIt(String when, int clients, int lateMicros, long beat) {
     var pace = new NodePace(6, () -> 0, () -> now);
