@@ -18,7 +18,7 @@ That run's samples, each of one server for 5 s, show what tells trouble beforeha
 | Four cores, 48 servers: the median, ms | 9 | 16 | 26 | 47 | 581 |
 
 So the knee is at 75 to 80% on both. Idle time or steal from `/proc/stat` would show it too, but not a loop that is full on a large machine, nor a container's share. Running time alone shows nothing: it stayed near 0.3 and fell as the steal rose.
-Lag stays as a second measure, for a process that is frozen and for systems without `schedstat`. A slow link is a third, so one rule now serves all three.
+Lag stays as a second measure, for a process that is frozen and for systems without `schedstat`. At first 20 ms made a node short. One that `SpreadingTest` freezes for two thirds of the time then kept its roles for over 10 s, so it is 12 ms. A slow link is a third, so one rule now serves all three.
 
 Busy grows far more slowly than the work, as batches grow. A server that only followed was at about 35 to 40%, one with two leads at 65%, and with three at 75%. Hence the fixed part in `RoomWatch`. The weights of a replica, a lead and a seat, 1, 4 and 3, are estimates from the same figures.
 

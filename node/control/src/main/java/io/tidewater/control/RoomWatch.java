@@ -37,7 +37,7 @@ final class RoomWatch {
   private static final long SETTLE_MILLIS = 6_000;
 
   /** The delay that counts as half a load, so that four times as much makes a node short. */
-  private static final double HALF_LOAD_MICROS = 5_000;
+  private static final double HALF_LOAD_MICROS = 3_000;
 
   /** A commit that is quicker than this harms no one, however quick the others are. */
   private static final long COMMIT_MICROS_MIN = 10_000;
