@@ -1,12 +1,14 @@
 // The Node.js client's part in the conformance tests. Conformance.java describes the commands.
 import { once } from 'node:events';
+import { readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { JobFailure, Tidewater } from '@tidewater/client';
 
 const [command, servers, queue, ...numbers] = process.argv.slice(2);
 const [first, second, third] = numbers.map(Number);
-const { TIDEWATER_TOKEN: token, TIDEWATER_TLS_CA: authority } = process.env;
-const client = new Tidewater(servers, { token, caFile: authority });
+const { TIDEWATER_TOKEN: token, TIDEWATER_TLS_CA: authority, REREADS_CA: rereads } = process.env;
+const trust = rereads ? { caFile: authority } : { ca: authority && readFileSync(authority) };
+const client = new Tidewater(servers, { token, ...trust });
 const say = console.log;
 
 const block = (ms) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, Number(ms));

@@ -4,6 +4,7 @@ import ctypes
 import multiprocessing
 import os
 import signal
+import ssl
 import sys
 import threading
 import time
@@ -77,7 +78,9 @@ def produce(client: Tidewater, queue: str, count: int, pause_ms: int) -> None:
 command, servers, queue, *rest = sys.argv[1:]
 numbers = [int(text) for text in rest]
 authority = os.environ.get("TIDEWATER_TLS_CA")
-with Tidewater(servers, token=os.environ.get("TIDEWATER_TOKEN"), ca_file=authority) as client:
+ca_file = authority if os.environ.get("REREADS_CA") else None
+tls = ssl.create_default_context(cafile=authority) if authority and not ca_file else None
+with Tidewater(servers, token=os.environ.get("TIDEWATER_TOKEN"), tls=tls, ca_file=ca_file) as client:
     if command == "work":
         slots, lease_ms, grace_ms = numbers
         handlers = {"t": handle, "lazy": lazy}

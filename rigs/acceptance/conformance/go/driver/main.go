@@ -3,6 +3,8 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log"
@@ -20,7 +22,12 @@ import (
 func main() {
 	command, servers, queue, numbers := os.Args[1], os.Args[2], os.Args[3], os.Args[4:]
 	config := tidewater.Config{Servers: strings.Split(servers, ","), Token: os.Getenv("TIDEWATER_TOKEN")}
-	config.CAFile = os.Getenv("TIDEWATER_TLS_CA")
+	if authority := os.Getenv("TIDEWATER_TLS_CA"); os.Getenv("REREADS_CA") != "" {
+		config.CAFile = authority
+	} else if authority != "" {
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		config.TLS.RootCAs.AppendCertsFromPEM(support.Must(os.ReadFile(authority)))
+	}
 	client := support.Must(tidewater.New(config))
 	defer client.Close()
 	if command == "produce" {

@@ -155,7 +155,12 @@ class CostlyCopiesTest {
     cluster.settle();
     assertThat(cluster.splits).isZero();
 
-    cluster.machines.values().forEach(machine -> machine.lagMicros = 30_000);
+    // A node is short from a lag of 12 ms.
+    cluster.machines.values().forEach(machine -> machine.lagMicros = 11_000);
+    cluster.settle();
+    assertThat(cluster.splits).isZero();
+
+    cluster.machines.values().forEach(machine -> machine.lagMicros = 13_000);
     cluster.settle();
     assertThat(cluster.splits).isPositive();
   }

@@ -63,6 +63,38 @@ class RoomTest {
     assertThat(changes).isEmpty();
   }
 
+  @ParameterizedTest(name = "of commits: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLastingDelayCostsANodeALeadInSeconds(boolean ofCommits) {
+    cluster.machines.values().forEach(machine -> machine.probeMicros = 4_000);
+    cluster.run(10 * SECOND);
+    long before = leadsAt(1);
+    if (ofCommits) {
+      cluster.machine(1).probeMicros = 60_000;
+    } else {
+      cluster.machine(1).lagMicros = 30_000;
+    }
+    cluster.run(4 * SECOND);
+    assertThat(leadsAt(1)).isLessThan(before);
+  }
+
+  @Test
+  void aNodeThatHasJustGainedARoleHasTimeToWarmUp() {
+    long before = leadsAt(1);
+    cluster.stop(1);
+    cluster.run(30 * SECOND);
+    cluster.start(1);
+    for (int second = 0; leadsAt(1) < before; second++) {
+      assertThat(second).isLessThan(120);
+      cluster.run(SECOND);
+    }
+    cluster.machine(1).lagMicros = 200_000;
+    cluster.run(5 * SECOND);
+    assertThat(leadsAt(1)).isEqualTo(before);
+    cluster.run(4 * SECOND);
+    assertThat(leadsAt(1)).isLessThan(before);
+  }
+
   @Test
   void nothingMovesWhereAllAreBusy() {
     IntStream.rangeClosed(1, NODES).forEach(node -> cluster.machine(node).cost = 0.8 + node / 50.0);
@@ -166,6 +198,10 @@ class RoomTest {
 
   private void setCosts(double cost) {
     cluster.machines.values().forEach(machine -> machine.cost = cost);
+  }
+
+  private long leadsAt(int node) {
+    return cluster.map.shards().stream().filter(shard -> shard.leaderForNow() == node).count();
   }
 
   private double busiest() {

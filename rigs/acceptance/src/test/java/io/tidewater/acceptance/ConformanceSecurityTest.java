@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 
 /**
  * The HTTP clients on a cluster with TLS and tokens. The drivers that {@link Conformance} describes
- * take these from {@code TIDEWATER_TLS_CA} and {@code TIDEWATER_TOKEN}.
+ * take these from {@code TIDEWATER_TLS_CA} and {@code TIDEWATER_TOKEN}. With {@code REREADS_CA} they give the client the file's path, and not its contents.
  */
 class ConformanceSecurityTest {
   private static final int JOBS = 3_000;
@@ -106,7 +106,9 @@ dmEny5uxGa8CICD1nXX2szLsr2rI5xLkVFFv4RrAVFGTH1kY8NkDq7M1
       throws Exception {
     Path stranger = folder.resolve("ca.pem");
     Files.writeString(stranger, OTHER_AUTHORITY);
-    Program producer = start(client, token, stranger, "produce", "renewed" + client, 5, 0);
+    var rereading =
+        Map.of("TIDEWATER_TOKEN", token, "TIDEWATER_TLS_CA", stranger.toString(), "REREADS_CA", "1");
+    Program producer = start(client, rereading, "produce", "renewed" + client, 5, 0);
     Thread.sleep(2_000);
     assertThat(producer.said("saved")).isEmpty();
 
@@ -114,6 +116,11 @@ dmEny5uxGa8CICD1nXX2szLsr2rI5xLkVFFv4RrAVFGTH1kY8NkDq7M1
 
     assertThat(producer.awaitExit()).as(producer::text).isZero();
     assertThat(producer.said("saved")).as(producer::text).hasSize(4);
+    if (Client.with(WORKER).contains(client)) {
+      Program worker = start(client, rereading, "work", "renewed" + client, 4, 5_000, 0);
+      Api.eventually(
+          () -> assertThat(idsIn(worker.said("bytes"))).isEqualTo(idsIn(producer.said("saved"))));
+    }
   }
 
   @ParameterizedTest
@@ -138,18 +145,19 @@ dmEny5uxGa8CICD1nXX2szLsr2rI5xLkVFFv4RrAVFGTH1kY8NkDq7M1
 
   private Program start(Client client, String secret, String command, Object... rest)
       throws IOException {
-    return start(client, secret, requireNonNull(cluster.access().authority()), command, rest);
+    String authority = requireNonNull(cluster.access().authority()).toString();
+    return start(client, Map.of("TIDEWATER_TOKEN", secret, "TIDEWATER_TLS_CA", authority), command, rest);
   }
 
   private Program start(
-      Client client, String secret, Path authority, String command, Object... rest)
+      Client client, Map<String, String> environment, String command, Object... rest)
       throws IOException {
     String urls =
         cluster.nodes().stream().map(LocalCluster.Node::http).collect(Collectors.joining(","));
 
     programs.add(
         client.start(
-            Map.of("TIDEWATER_TOKEN", secret, "TIDEWATER_TLS_CA", authority.toString()),
+            environment,
             "driver",
             Stream.concat(Stream.of(command, urls), Stream.of(rest)).toArray()));
     return programs.getLast();

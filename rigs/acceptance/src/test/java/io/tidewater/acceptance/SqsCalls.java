@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -36,6 +38,9 @@ final class SqsCalls implements RealDoor.Calls {
   private final boolean fifo;
   private final RealDoor.Calls others;
   private final SqsClient sqs;
+
+  /** The queues for which a creation or a job has been confirmed. */
+  private final Set<String> used = ConcurrentHashMap.newKeySet();
 
   SqsCalls(LossyLink link, boolean fifo, RealDoor.Calls others) {
     this.fifo = fifo;
@@ -95,10 +100,13 @@ final class SqsCalls implements RealDoor.Calls {
 
   /** A queue that was never used is refused. The model still takes it to be empty from then on. */
   private void purge(String queue) {
+    boolean exists = used.contains(queue);
     try {
       sqs.purgeQueue(to -> to.queueUrl(urlOf(queue)));
-    } catch (QueueDoesNotExistException neverUsed) {
-      // Any job that it does have will show in a later call.
+    } catch (QueueDoesNotExistException e) {
+      if (exists) {
+        throw e;
+      }
     }
   }
 
@@ -107,6 +115,7 @@ final class SqsCalls implements RealDoor.Calls {
     int cuts = link.cuts();
     try {
       sqs.createQueue(as -> as.queueName(queue));
+      used.add(queue);
       return new Answer.Ok();
     } catch (SdkClientException e) {
       if (cuts == link.cuts()) {
@@ -147,6 +156,7 @@ final class SqsCalls implements RealDoor.Calls {
             .messageBody(call.payload())
             .messageAttributes(attributes)
             .delaySeconds(secondsOf(call.delayMillis())));
+    used.add(name.queue());
     return new Answer.Accepted();
   }
 
