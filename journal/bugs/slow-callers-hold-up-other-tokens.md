@@ -15,6 +15,6 @@
 **What is left.** Bounded memory allows only so many turns, so more slow tokens than that still hold up large requests. With under 400 MB of heap and no temporary file, one token's huge body still holds up another's.
 
 **Tests.** `ReadGateTest.oneTokensSlowFramesLeaveAnotherItsTurns`; `HttpServerTest.withNoTemporaryFileTheyHoldUpNoOtherTokensRequest` and `withNoTemporaryFileItGetsNoOtherTokenRefused`.
-`ReadGateTest.soDoTwoTokens` and `HttpServerTest.norOneOfOverThreeMebibytes` have the further turns.
+`ReadGateTest.soDoTwoTokens` and `HttpServerTest.norOneOfOverThreeMebibytes` have the further turns. `ReadGateTest.soDoMoreTokensThanThereAreSpareTurns` is expected to fail.
 
 **The second of those hung now and then.** CI showed it. Its set-up waited for the first body to count 3.5 MiB. But a body's array grows to twice what has arrived, and counts no further past 3 MiB, so the last figure depends on the sizes of the socket's reads. Of 16 sizes of the first piece, two ended below 3.5 MiB. It now waits until that body holds the turn to run, which is what the second body waits for. That came with all 16. Its assertion is unchanged.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.transport.SpareTurn;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadGateTest {
   private static final int MIB = 1 << 20;
@@ -46,6 +47,23 @@ class ReadGateTest {
     third.gate.incomplete(MIB, 100, false);
 
     assertThat(third.reading).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow-callers-hold-up-other-tokens",
+      withExceptions = AssertionError.class)
+  void soDoMoreTokensThanThereAreSpareTurns() {
+    for (int i = 0; spare.hasAnyFree(); i++) {
+      token = "slow" + i;
+      new Client().gate.incomplete(MIB, 100, false);
+    }
+    token = "another";
+    Client another = new Client();
+
+    another.gate.incomplete(MIB, 100, false);
+
+    assertThat(another.reading).isTrue();
   }
 
   @Test
