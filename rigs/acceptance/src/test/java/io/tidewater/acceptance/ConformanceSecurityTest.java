@@ -25,7 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 
 /**
  * The HTTP clients on a cluster with TLS and tokens. The drivers that {@link Conformance} describes
- * take these from {@code TIDEWATER_TLS_CA} and {@code TIDEWATER_TOKEN}. With {@code REREADS_CA} they give the client the file's path, and not its contents.
+ * take these from {@code TIDEWATER_TLS_CA} and {@code TIDEWATER_TOKEN}. With {@code REREADS_CA}
+ * they give the client the file's path, and not its contents.
  */
 class ConformanceSecurityTest {
   private static final int JOBS = 3_000;
@@ -107,7 +108,8 @@ dmEny5uxGa8CICD1nXX2szLsr2rI5xLkVFFv4RrAVFGTH1kY8NkDq7M1
     Path stranger = folder.resolve("ca.pem");
     Files.writeString(stranger, OTHER_AUTHORITY);
     var rereading =
-        Map.of("TIDEWATER_TOKEN", token, "TIDEWATER_TLS_CA", stranger.toString(), "REREADS_CA", "1");
+        Map.of(
+            "TIDEWATER_TOKEN", token, "TIDEWATER_TLS_CA", stranger.toString(), "REREADS_CA", "1");
     Program producer = start(client, rereading, "produce", "renewed" + client, 5, 0);
     Thread.sleep(2_000);
     assertThat(producer.said("saved")).isEmpty();
@@ -146,7 +148,8 @@ dmEny5uxGa8CICD1nXX2szLsr2rI5xLkVFFv4RrAVFGTH1kY8NkDq7M1
   private Program start(Client client, String secret, String command, Object... rest)
       throws IOException {
     String authority = requireNonNull(cluster.access().authority()).toString();
-    return start(client, Map.of("TIDEWATER_TOKEN", secret, "TIDEWATER_TLS_CA", authority), command, rest);
+    return start(
+        client, Map.of("TIDEWATER_TOKEN", secret, "TIDEWATER_TLS_CA", authority), command, rest);
   }
 
   private Program start(
