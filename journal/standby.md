@@ -41,6 +41,7 @@ The alternatives were turned down from reading. None was built.
 | The simulator | A closed primary still took changes of policy, which the standby never got |
 | The simulator | The planner split a promoted standby's shards before they had their last snapshots. Those no longer matched the primary's, so a planned promotion became a forced one |
 | The simulator | After a planned promotion the reported moment was the latest shard's, and not the earliest's |
+| The simulator | With no fault, the lag passed 2 s at seeds 219 and 314 of 002d9fac8. Their tiny pages took a second for each snapshot, and the standby then still rested. Counting the rest from the first page was not enough, as such pages barely carried the load. They may now take twice the memory |
 | Reading | No token gets schedules with the map, so with tokens none would have been copied. `MirrorCommandTest` has one |
 
 Ten bugs were planted, and are in `rigs/simulator/mutants`. The seeds caught nine: six within the first four seeds, and the others at seeds 12, 24 and 46.
@@ -66,7 +67,7 @@ One run of `steady.json` had the standby frozen and running in turn, for 21 s ea
 
 At this rate much of a node's CPU is fixed, so the share may be larger at the full one.
 
-The rest are single runs. Through both brownouts, stretched to 20 and 25 s, the backlog reached 45,000, all of the payloads crossed at the worst, and the lag was at most 1,149 ms. It was 1,414 ms while the JVMs were new.
+All figures are from before pages were doubled on small nodes. The rest are single runs. Through both brownouts, stretched to 20 and 25 s, the backlog reached 45,000, all of the payloads crossed at the worst, and the lag was at most 1,149 ms. It was 1,414 ms while the JVMs were new.
 That run was void, as the generator lagged, and its enqueue p99 was 90 ms from 7 s on. There was no run without a standby beside it. An earlier one shared its cores with another load, and the primary itself fell minutes behind. So did the standby.
 
 An idle cluster sent 456 bytes a second when empty, 416 with 105,000 jobs and 417 with 1,105,000. The standby made up 547 MB in 7.1 s. With the primary killed, the command took 4.4 s, and the first job was leased after 4.6 s.

@@ -15,9 +15,12 @@ import io.tidewater.protocol.wire.Codec;
 public record Ask(Cursor cursor, long lastHash, long savedIndex, int recordBytes, int deltaBytes) {
   public static final Codec<Ask> CODEC = Codec.of(Ask.class);
 
+  /** With records of finished jobs and a delta, it fits a frame. */
+  private static final int RECORD_BYTES_MAX = 32 << 20;
+
   /** For one shard's page, so that those of all the shards that a node leads fit its memory. */
   public static int recordBytesMax(ShardStore store, ClusterMap map) {
     int shardsLed = Math.ceilDiv(map.shards().size(), Math.max(1, map.members().size()));
-    return store.storage().fileBytesMax() / 2 / Math.max(1, shardsLed);
+    return Math.min(RECORD_BYTES_MAX, store.storage().fileBytesMax() / Math.max(1, shardsLed));
   }
 }

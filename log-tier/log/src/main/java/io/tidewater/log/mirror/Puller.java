@@ -31,6 +31,7 @@ final class Puller {
   private int bytes;
   private boolean isAsking;
   private long askAtMillis;
+  private long roundBeganAtMillis = Long.MAX_VALUE;
   private long heardAtMillis;
   private String trouble = "";
 
@@ -78,8 +79,14 @@ final class Puller {
     } else if (heardAtMillis - sentAtMillis < PAGE_MILLIS_MAX / 2) {
       bytes = (int) Math.min(2L * bytes, bytesMax);
     }
-    boolean isStuck = cursor.equals(from);
-    askAtMillis = sentAtMillis + (page.moment() != null || isStuck ? REST_MILLIS : 0);
+    roundBeganAtMillis = Math.min(roundBeganAtMillis, sentAtMillis);
+    if (page.moment() != null) {
+      // A round of many pages has had its rest, and more would only make the next one longer.
+      askAtMillis = roundBeganAtMillis + REST_MILLIS;
+      roundBeganAtMillis = Long.MAX_VALUE;
+    } else {
+      askAtMillis = sentAtMillis + (cursor.equals(from) ? REST_MILLIS : 0);
+    }
   }
 
   /** The next page, if it has come. */

@@ -187,16 +187,17 @@ public final class Metrics {
         "tidewater_copies_owed_age_seconds",
         "The longest that a replica here has owed payloads without a break",
         Map.of(Labels.EMPTY, debt.ageMillis() / 1000.0));
-    node.replicas().stream()
-        .map(NodeStats.Replica::mirror)
-        .filter(copy -> copy != null && copy.openedAtMillis() == 0)
-        .mapToDouble(copy -> copy.lagSeconds(node.timeMillis()))
-        .max()
-        .ifPresent(seconds ->
-            families.gauge(
-                "tidewater_mirror_lag_seconds",
-                "How far the replicas of a standby's node are behind the primary",
-                Map.of(Labels.EMPTY, seconds)));
+    double lagSeconds =
+        node.replicas().stream()
+            .map(NodeStats.Replica::mirror)
+            .filter(copy -> copy != null && copy.openedAtMillis() == 0)
+            .mapToDouble(copy -> copy.lagSeconds(node.timeMillis()))
+            .max()
+            .orElse(0);
+    families.gauge(
+        "tidewater_mirror_lag_seconds",
+        "How far the replicas here are behind their primary; 0 unless this is a standby",
+        Map.of(Labels.EMPTY, lagSeconds));
     NodeStats.Finished finished = node.finished();
     families.gauge(
         "tidewater_finished_kept",
