@@ -1,6 +1,6 @@
 # A merge could show an older job's result
 
-**Fixed.** A job finishes in the old cluster, which keeps its record. A later job with its ID finishes in the new one, which keeps none yet. The operator then sets `keep_finished_ms` and merges a backup.
+**Fixed, except for jobs that ended before the upgrade.** A job finishes in the old cluster, which keeps its record. A later job with its ID finishes in the new one, which keeps none yet. The operator then sets `keep_finished_ms` and merges a backup.
 A look-up now shows the older job, where it found nothing before. 18d105af does the same.
 
 **Cause.** The later job left no trace, so the shard is just as it would be had that job never existed.
