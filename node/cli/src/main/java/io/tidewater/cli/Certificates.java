@@ -4,7 +4,7 @@ import io.netty.util.NetUtil;
 import io.tidewater.server.security.SecretFiles;
 import io.tidewater.server.security.Tls;
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -257,8 +257,9 @@ final class Certificates {
   }
 
   private static <T> List<T> read(Path file, Class<T> type) throws IOException {
-    try (Reader text = Files.newBufferedReader(file);
-        PEMParser pem = new PEMParser(text)) {
+    // The parser would pass over whatever follows a byte order mark.
+    String text = Files.readString(file).replace("\uFEFF", "");
+    try (PEMParser pem = new PEMParser(new StringReader(text))) {
       List<T> found = new ArrayList<>();
       for (Object content; (content = pem.readObject()) != null; ) {
         if (type.isInstance(content)) {

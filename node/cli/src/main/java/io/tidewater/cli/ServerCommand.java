@@ -14,12 +14,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "server",
@@ -31,6 +34,8 @@ import picocli.CommandLine.Option;
 final class ServerCommand implements Callable<Integer> {
   /** Names a process that the node should not outlive. */
   static final String PARENT_VARIABLE = "TIDEWATER_PARENT_PID";
+
+  @Spec private @Nullable CommandSpec spec;
 
   @Mixin private ServerOptions options = new ServerOptions();
 
@@ -54,7 +59,7 @@ final class ServerCommand implements Callable<Integer> {
     try {
       config = options.toConfig();
     } catch (IllegalArgumentException e) {
-      System.err.println("tidewater: " + e.getMessage());
+      System.err.println("tidewater: " + e.getMessage() + ServerOptions.noteOnFile(Objects.requireNonNull(spec)));
       // A supervisor does not retry a mistake in the settings, but a name may yet resolve.
       return e.getCause() instanceof UnknownHostException ? ExitCode.SOFTWARE : ExitCode.USAGE;
     }

@@ -152,6 +152,13 @@ final class ServerOptions {
         setting -> settings.get(((CommandLine.Model.OptionSpec) setting).longestName()));
   }
 
+  /** Errors name a setting by its flag, so this is added to them if a file has been read. */
+  static String noteOnFile(CommandLine.Model.CommandSpec command) {
+    var option = command.findOption("--config");
+    Path file = option == null ? null : option.getValue();
+    return file == null ? "" : " (with the settings in " + file + ")";
+  }
+
   ServerConfig toConfig() {
     int nextPort = Addresses.parse(listen).getPort() + 1;
     return new ServerConfig(

@@ -91,7 +91,7 @@ class CertificateRenewalTest {
     Path node = issue("new", "b", 100);
 
     assertThat(node.resolve(Tls.AUTHORITY)).hasContent(both);
-    Tls tls = Objects.requireNonNull(new Security(node, null).tls());
+    Tls tls = Objects.requireNonNull(new Security(node, null, "localhost").tls());
     assertThat(daysShownBy(tls.httpPort(), newAlone)).isEqualTo(100);
   }
 
@@ -99,7 +99,7 @@ class CertificateRenewalTest {
   @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
   void aClientResumesItsSessionUntilTheCertificateIsRenewed(String version) throws IOException {
     Path node = issue("ours", "localhost", 10);
-    Security security = new Security(node, null);
+    Security security = new Security(node, null, "localhost");
     SslContext port = Objects.requireNonNull(security.tls()).httpPort();
     SslContext client =
         SslContextBuilder.forClient()
@@ -139,7 +139,7 @@ class CertificateRenewalTest {
     Certificates.write(node.resolve(Tls.KEY), new JcaPKCS8Generator(keys.getPrivate(), null));
     Certificates.write(node.resolve(Tls.CERTIFICATE), certificate);
     Certificates.write(node.resolve(Tls.AUTHORITY), certificate);
-    Tls tls = Objects.requireNonNull(new Security(node, null).tls());
+    Tls tls = Objects.requireNonNull(new Security(node, null, "localhost").tls());
 
     assertThat(shakeHands(tls.nativePort(), tls.dialling()).daysShown()).isEqualTo(7);
   }
@@ -177,13 +177,13 @@ class CertificateRenewalTest {
   @Test
   void theExpiryIsThatOfTheAuthorityThatSigned() throws Exception {
     Path node = issue("ours", "a", 30 * 365);
-    var alone = Objects.requireNonNull(new Security(node, null).tls()).expiry();
+    var alone = Objects.requireNonNull(new Security(node, null, "localhost").tls()).expiry();
     // A certificate's times are in whole seconds.
     Thread.sleep(1_000);
     Path next = issue("next", "a", 10).resolve(Tls.AUTHORITY);
     Files.writeString(node.resolve(Tls.AUTHORITY), Files.readString(next), APPEND);
 
-    assertThat(Objects.requireNonNull(new Security(node, null).tls()).expiry()).isEqualTo(alone);
+    assertThat(Objects.requireNonNull(new Security(node, null, "localhost").tls()).expiry()).isEqualTo(alone);
   }
 
   @Test
@@ -192,7 +192,7 @@ class CertificateRenewalTest {
     Path renewed = issue("ours", "b", 100);
     Path foreign = issue("theirs", "a", 200);
     Path authority = node.resolve(Tls.AUTHORITY);
-    Security security = new Security(node, null);
+    Security security = new Security(node, null, "localhost");
     Tls tls = Objects.requireNonNull(security.tls());
     List<SslContext> ports = List.of(tls.nativePort(), tls.httpPort());
 

@@ -46,7 +46,12 @@ public record ServerConfig(
   private static final long QUOTA_BYTES_MIN = 128 << 20;
 
   public ServerConfig {
-    seeds.forEach(Addresses::parse);
+    for (String seed : seeds) {
+      if (Addresses.parse(seed).getHostString().matches(".*[\\s;].*")) {
+        throw new IllegalArgumentException(
+            "--join needs commas between its addresses, got \"" + seed + "\"");
+      }
+    }
     if (id < 0) {
       throw new IllegalArgumentException("--id must be positive, got " + id);
     }
@@ -110,6 +115,10 @@ public record ServerConfig(
   /** Under the least quota, the log's segments would be too small for the largest job. */
   long quotaBytesOn(long fileSystemBytes) {
     return diskQuotaBytes > 0 ? diskQuotaBytes : Math.max(QUOTA_BYTES_MIN, fileSystemBytes / 5 * 4);
+  }
+
+  String advertisedHost() {
+    return Addresses.parse(advertise).getHostString();
   }
 
   /** The base URL at which others reach the HTTP port. */

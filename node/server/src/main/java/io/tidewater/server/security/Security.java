@@ -33,8 +33,9 @@ public final class Security {
   private List<Token> inForce = List.of();
   private String lastProblem = "";
 
-  public Security(@Nullable Path tlsFolder, @Nullable Path tokensFile) throws IOException {
-    this.tls = tlsFolder == null ? null : new Tls(tlsFolder);
+  /** Others reach this node at {@code host}, which its certificate must name. */
+  public Security(@Nullable Path tlsFolder, @Nullable Path tokensFile, String host) throws IOException {
+    this.tls = tlsFolder == null ? null : new Tls(tlsFolder, host);
     this.tokensFile = tokensFile;
     if (tokensFile != null) {
       TokenFile file = TokenFile.read(tokensFile);

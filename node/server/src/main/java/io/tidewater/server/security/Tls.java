@@ -36,6 +36,7 @@ public final class Tls {
       Instant expiry) {}
 
   private final Path folder;
+  private final String host;
   private volatile Loaded loaded;
   private String lastProblem = "";
 
@@ -44,9 +45,10 @@ public final class Tls {
     System.setProperty("jdk.tls.server.disableExtensions", "server_name");
   }
 
-  Tls(Path folder) throws IOException {
+  Tls(Path folder, String host) throws IOException {
     this.folder = folder;
-    loaded = load(folder, TlsFiles.read(folder), null);
+    this.host = host;
+    loaded = load(TlsFiles.read(folder), null);
   }
 
   /** It asks for a certificate, which peers have and clients do not. */
@@ -78,7 +80,7 @@ public final class Tls {
     try {
       TlsFiles latest = TlsFiles.read(folder);
       if (!latest.equals(loaded.files())) {
-        loaded = load(folder, latest, loaded);
+        loaded = load(latest, loaded);
         LOG.info("Loaded a certificate from {}, valid until {}", folder, expiry());
       }
       lastProblem = "";
@@ -90,10 +92,10 @@ public final class Tls {
     }
   }
 
-  private static Loaded load(Path folder, TlsFiles files, @Nullable Loaded before)
+  private Loaded load(TlsFiles files, @Nullable Loaded before)
       throws IOException {
     try {
-      files.verify();
+      TlsCheck.verify(files, host);
       NodeTrust trust = files.trust();
       // Peers would go by the subject that this node has had.
       String objection =
@@ -104,6 +106,10 @@ public final class Tls {
         throw new CertificateException(objection);
       }
       if (trust.revoked().contains(files.own().getPublicKey())) {
+        if (before == null) {
+          throw new CertificateException(CERTIFICATE + " is revoked in " + REVOKED + "; renew it");
+        }
+        // A running node still takes the list, which may revoke others too.
         LOG.error(
             "This node's own certificate is revoked, so its peers refuse it; give it a new one");
       }

@@ -1,12 +1,8 @@
 package io.tidewater.server.security;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,11 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -39,7 +37,7 @@ record TlsFiles(String authority, String certificate, String key, String revoked
   }
 
   private static String textOf(Path file) throws IOException {
-    if (!Files.isReadable(file)) {
+    if (!Files.isReadable(file) || Files.isDirectory(file)) {
       throw new IOException("cannot read " + file + "; `tidewater certs` makes it");
     }
     return Files.readString(file, StandardCharsets.ISO_8859_1);
@@ -56,7 +54,7 @@ record TlsFiles(String authority, String certificate, String key, String revoked
   SslContext dialling(NodeTrust trust) throws IOException, GeneralSecurityException {
     KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
     authorities.load(null, null);
-    for (X509Certificate each : certificatesIn(authority)) {
+    for (X509Certificate each : authorities()) {
       authorities.setCertificateEntry("authority " + authorities.size(), each);
     }
     var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
@@ -68,25 +66,25 @@ record TlsFiles(String authority, String certificate, String key, String revoked
   }
 
   X509Certificate own() throws CertificateException {
-    return certificatesIn(certificate).getFirst();
+    return certificatesIn(Tls.CERTIFICATE, certificate).getFirst();
+  }
+
+  List<X509Certificate> authorities() throws CertificateException {
+    return certificatesIn(Tls.AUTHORITY, authority);
   }
 
   NodeTrust trust() throws CertificateException {
-    try {
-      return new NodeTrust(
-          own().getSubjectX500Principal(),
-          certificatesIn(revoked).stream()
-              .map(X509Certificate::getPublicKey)
-              .collect(Collectors.toSet()));
-    } catch (CertificateException e) {
-      throw new CertificateException(Tls.REVOKED + " must hold only certificates, in PEM", e);
-    }
+    List<X509Certificate> listed =
+        revoked.isEmpty() ? List.of() : certificatesIn(Tls.REVOKED, revoked);
+    return new NodeTrust(
+        own().getSubjectX500Principal(),
+        listed.stream().map(X509Certificate::getPublicKey).collect(Collectors.toSet()));
   }
 
   /** When the node's certificate, or one that it depends on, runs out. */
   Instant expiry() throws CertificateException {
-    List<X509Certificate> known = new ArrayList<>(certificatesIn(certificate));
-    known.addAll(certificatesIn(authority));
+    List<X509Certificate> known = new ArrayList<>(certificatesIn(Tls.CERTIFICATE, certificate));
+    known.addAll(authorities());
     return expiryOf(known.getFirst(), known);
   }
 
@@ -112,51 +110,31 @@ record TlsFiles(String authority, String certificate, String key, String revoked
     }
   }
 
-  /** Has the node shake hands with itself. That fails while only some of the files are new. */
-  void verify() throws SSLException {
-    SslContext anyName = client().endpointIdentificationAlgorithm(null).build();
-    SslHandler accepting = nativePort().newHandler(ByteBufAllocator.DEFAULT);
-    EmbeddedChannel server = new EmbeddedChannel(accepting);
-    EmbeddedChannel client = new EmbeddedChannel(anyName.newHandler(ByteBufAllocator.DEFAULT));
-    try {
-      while (pass(client, server) || pass(server, client)) {
-        // Until neither has more to say.
-      }
-    } catch (DecoderException e) {
-      throw new SSLException("a handshake with them fails: " + e.getMessage(), e);
-    } finally {
-      var _ = server.close();
-      var _ = client.close();
-      server.releaseOutbound();
-      client.releaseOutbound();
-    }
-    if (!accepting.handshakeFuture().isSuccess()) {
-      throw new SSLException("a handshake with them does not finish");
-    }
-  }
-
-  private static boolean pass(EmbeddedChannel from, EmbeddedChannel to) {
-    Object bytes = from.readOutbound();
-    if (bytes != null) {
-      to.writeInbound(bytes);
-    }
-    return bytes != null;
-  }
-
   private SslContextBuilder server() {
     return SslContextBuilder.forServer(open(certificate), open(key));
   }
 
-  private SslContextBuilder client() {
+  SslContextBuilder client() {
     return SslContextBuilder.forClient()
         .keyManager(open(certificate), open(key))
         .trustManager(open(authority));
   }
 
-  private static List<X509Certificate> certificatesIn(String pem) throws CertificateException {
-    return CertificateFactory.getInstance("X.509").generateCertificates(open(pem)).stream()
-        .map(X509Certificate.class::cast)
-        .toList();
+  /** Gives at least one. */
+  private static List<X509Certificate> certificatesIn(String file, String pem)
+      throws CertificateException {
+    String problem = file + " must hold whole certificates, in PEM";
+    Collection<? extends Certificate> found;
+    try {
+      found = CertificateFactory.getInstance("X.509").generateCertificates(open(pem));
+    } catch (CertificateException e) {
+      throw new CertificateException(problem, e);
+    }
+    // The JDK stops in silence at a last one that is cut short, which would then not be revoked.
+    if (found.isEmpty() || found.size() < pem.split("BEGIN CERTIFICATE", -1).length - 1) {
+      throw new CertificateException(problem);
+    }
+    return found.stream().map(X509Certificate.class::cast).toList();
   }
 
   private static InputStream open(String pem) {

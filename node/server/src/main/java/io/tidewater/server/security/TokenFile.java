@@ -207,6 +207,10 @@ public record TokenFile(
   }
 
   public static TokenFile read(Path file) throws IOException {
+    // Docker makes one in place of a missing file, and the JDK's error would not name it.
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a directory, not a file of tokens");
+    }
     try {
       TokenFile read = JSON.readValue(Files.readAllBytes(file), TokenFile.class);
       if (read == null) {

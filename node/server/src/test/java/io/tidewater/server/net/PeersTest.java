@@ -59,7 +59,7 @@ class PeersTest implements Acceptor, Receiver {
               wire,
               book,
               new SystemClock(),
-              new Security(null, null),
+              new Security(null, null, "localhost"),
               limits,
               (_, _) -> Optional.empty())
           .send(-1, new ConsensusMessage.Urgent(List.of(), null));

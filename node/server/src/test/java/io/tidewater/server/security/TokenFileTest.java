@@ -23,7 +23,7 @@ class TokenFileTest {
     var entry =
         new TokenFile.Entry("a", SECRET, List.of(), List.of(), List.of(), List.of(), List.of());
     new TokenFile(SECRET, List.of(entry)).write(file);
-    Security security = new Security(null, file);
+    Security security = new Security(null, file, "localhost");
     Files.writeString(file, "null\n");
     assertThat(security.reload()).isFalse();
     assertThat(security.tokens().bySecret(SECRET)).isNotNull();
@@ -37,7 +37,7 @@ class TokenFileTest {
     var entry =
         new TokenFile.Entry("a", SECRET, List.of(), List.of(), List.of(), List.of(), List.of());
     new TokenFile(SECRET, List.of(entry.withSecrets(SECRET + "new", previous))).write(file);
-    Security security = new Security(null, file);
+    Security security = new Security(null, file, "localhost");
     assertThat(security.tokens().byName("a")).hasSize(2);
 
     Thread.sleep(Duration.between(Instant.now(), previous.until()).plusMillis(10));
