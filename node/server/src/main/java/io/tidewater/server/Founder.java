@@ -2,6 +2,8 @@ package io.tidewater.server;
 
 import io.netty.handler.ssl.SslContext;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.access.Actions;
+import io.tidewater.protocol.access.FinishedOperation;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
@@ -47,20 +49,24 @@ public final class Founder implements AutoCloseable {
    */
   public boolean found(String address, int copies, int expectedNodes, Instant deadline)
       throws IOException, InterruptedException {
+    var init = new ControlRequest.Init(1, copies, expectedNodes);
     while (true) {
       String problem;
       try {
-        Message reply = ask(address, new ControlRequest.Init(1, copies, expectedNodes));
+        Message reply = ask(address, init);
         if (reply instanceof ControlReply.Done) {
+          audit(address, init, FinishedOperation.DONE, 1);
           return true;
         }
         if (!(reply instanceof Refusal.Rejected rejected)) {
           problem = "it did not answer in time";
         } else if (rejected.code().equals("already_initialized")) {
+          audit(address, init, rejected.code(), 0);
           return false;
         } else if (Set.of("seed_unreachable", "init_under_way").contains(rejected.code())) {
           problem = rejected.message();
         } else {
+          audit(address, init, rejected.code(), 0);
           throw new IOException(rejected.message());
         }
       } catch (TransportException e) {
@@ -70,6 +76,18 @@ public final class Founder implements AutoCloseable {
         throw new IOException("cannot found a cluster at " + address + ": " + problem);
       }
       Thread.sleep(PAUSE_MILLIS);
+    }
+  }
+
+  /** Has the node write the audit line, as the client does for other operations. */
+  private void audit(String address, ControlRequest.Init init, String outcome, long count)
+      throws InterruptedException {
+    String action = Objects.requireNonNull(Actions.ofEdit(init));
+    var finished = new FinishedOperation(action, outcome, count);
+    try {
+      var _ = ask(address, new ControlRequest.FetchMap(1, 0, 0, null, null, finished));
+    } catch (TransportException _) {
+      // The outcome stands without its line.
     }
   }
 

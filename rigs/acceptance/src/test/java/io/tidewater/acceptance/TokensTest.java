@@ -387,6 +387,35 @@ class TokensTest {
   }
 
   @Test
+  void foundingTheClusterLeavesAnAuditLine() throws InterruptedException {
+    Api.eventually(() ->
+        assertThat(auditLinesWith("change the cluster: Init"))
+            .singleElement()
+            .asString()
+            .contains("token dev", "outcome=done"));
+  }
+
+  @Test
+  void deletingAnSqsQueueLeavesOneAuditLine() throws InterruptedException {
+    try (SqsClient dev = sqs("dev", cluster.access().token())) {
+      String url = dev.createQueue(r -> r.queueName("shortlived")).queueUrl();
+      dev.sendMessage(r -> r.queueUrl(url).messageBody("unread"));
+      dev.deleteQueue(r -> r.queueUrl(url));
+    }
+    Api.eventually(() ->
+        assertThat(auditLinesWith("queue shortlived"))
+            .satisfiesExactly(
+                line -> assertThat(line).contains("action=SQS CreateQueue"),
+                line -> assertThat(line).contains("outcome=done count=1 action=SQS DeleteQueue")));
+  }
+
+  private List<String> auditLinesWith(String text) {
+    return assertDoesNotThrow(() -> Files.readAllLines(cluster.logOf(1))).stream()
+        .filter(line -> line.contains(" audit - ") && line.contains(text))
+        .toList();
+  }
+
+  @Test
   void aPurgeThatStartsFromADryRunsCursorIsLoggedToo() throws IOException {
     as(cluster.access().token()).enqueue("resumed", "t", 2_500);
     Selection queue = new Selection("resumed", "", 0, Long.MAX_VALUE, List.of());
