@@ -189,6 +189,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [While a shard was down, idle HTTP workers left good nodes for silent ones](idle-workers-walk-into-hung-nodes.md)
 - [A program that keeps taking room can use up the ballast while the index is written](index-room-is-taken.md)
 - [On a full disk, large writes to the index stalled a node that had ballast left](index-works-in-borrowed-room.md)
+- [`init` left no audit line, and `DeleteQueue` two](init-is-not-audited.md)
 - [After a restore at the same addresses, Java workers stayed idle and said nothing](java-client-outlives-its-cluster.md)
 - [Short-lived Java clients stopped plain HTTP enqueues](java-crowd-stops-http-enqueues.md)
 - [A Java handler that answered an interrupt by returning completed its job](java-cut-short-completes.md)
@@ -651,6 +652,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A caller with no token stopped every enqueue, poll and outcome at a secure node](unsigned-request-stops-http.md)
 - [A job that is given back unstarted, once its lease is on record, uses its slow rate's start](unstarted-job-uses-slow-start.md)
 - [`work --until-idle` took an outage for an empty queue](until-idle-hides-outage.md)
+- [A node took a certificate with which nobody could dial it](unusable-certificate-is-taken.md)
 - [Valid items were refused for what came with them](valid-items-refused.md)
 - [A weight did almost nothing among as many backlogged types as slots](weight-ignored-among-many-types.md)
 - [Wide damage to spill files ran a node out of memory](wide-damage-kills-node.md)

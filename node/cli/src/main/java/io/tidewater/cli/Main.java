@@ -122,7 +122,8 @@ public final class Main {
   private static int misused(CommandLine.ParameterException mistake, String[] args) {
     CommandLine command = mistake.getCommandLine();
     PrintWriter err = command.getErr();
-    err.println("tidewater: " + mistake.getMessage() + ServerOptions.noteOnFile(command.getCommandSpec()));
+    err.println(
+        "tidewater: " + mistake.getMessage() + ServerOptions.noteOnFile(command.getCommandSpec()));
     if (!command.getSubcommands().isEmpty()
         && !(mistake instanceof CommandLine.UnmatchedArgumentException)) {
       command.usage(err);

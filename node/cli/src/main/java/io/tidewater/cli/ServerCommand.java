@@ -59,7 +59,8 @@ final class ServerCommand implements Callable<Integer> {
     try {
       config = options.toConfig();
     } catch (IllegalArgumentException e) {
-      System.err.println("tidewater: " + e.getMessage() + ServerOptions.noteOnFile(Objects.requireNonNull(spec)));
+      System.err.println(
+          "tidewater: " + e.getMessage() + ServerOptions.noteOnFile(Objects.requireNonNull(spec)));
       // A supervisor does not retry a mistake in the settings, but a name may yet resolve.
       return e.getCause() instanceof UnknownHostException ? ExitCode.SOFTWARE : ExitCode.USAGE;
     }

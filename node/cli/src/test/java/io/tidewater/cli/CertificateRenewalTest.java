@@ -183,7 +183,8 @@ class CertificateRenewalTest {
     Path next = issue("next", "a", 10).resolve(Tls.AUTHORITY);
     Files.writeString(node.resolve(Tls.AUTHORITY), Files.readString(next), APPEND);
 
-    assertThat(Objects.requireNonNull(new Security(node, null, "localhost").tls()).expiry()).isEqualTo(alone);
+    assertThat(Objects.requireNonNull(new Security(node, null, "localhost").tls()).expiry())
+        .isEqualTo(alone);
   }
 
   @Test

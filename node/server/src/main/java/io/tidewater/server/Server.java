@@ -60,7 +60,8 @@ public final class Server implements AutoCloseable {
       throws IOException {
     DataDirectory disk = DataDirectory.lock(config.data());
     try {
-      Security security = new Security(config.tlsFolder(), config.tokensFile(), config.advertisedHost());
+      Security security =
+          new Security(config.tlsFolder(), config.tokensFile(), config.advertisedHost());
       Server server = new Server(config, security, disk, clocks);
       server.life.setWarming(warming);
       Thread.ofPlatform().daemon().name("node").start(server::run);

@@ -34,7 +34,8 @@ public final class Security {
   private String lastProblem = "";
 
   /** Others reach this node at {@code host}, which its certificate must name. */
-  public Security(@Nullable Path tlsFolder, @Nullable Path tokensFile, String host) throws IOException {
+  public Security(@Nullable Path tlsFolder, @Nullable Path tokensFile, String host)
+      throws IOException {
     this.tls = tlsFolder == null ? null : new Tls(tlsFolder, host);
     this.tokensFile = tokensFile;
     if (tokensFile != null) {

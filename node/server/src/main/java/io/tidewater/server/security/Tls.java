@@ -92,8 +92,7 @@ public final class Tls {
     }
   }
 
-  private Loaded load(TlsFiles files, @Nullable Loaded before)
-      throws IOException {
+  private Loaded load(TlsFiles files, @Nullable Loaded before) throws IOException {
     try {
       TlsCheck.verify(files, host);
       NodeTrust trust = files.trust();
