@@ -23,7 +23,7 @@ class GoClientTest {
   private static final String RECIPES_HEAD =
       """
       package main
-      import ("bytes"; "context"; "crypto/tls"; "crypto/x509"; "errors"; "net/http"; "os"; "time"; "tidewater")
+      import ("bytes"; "context"; "errors"; "net/http"; "os"; "time"; "tidewater")
       """;
 
   @TempDir private Path directory;
