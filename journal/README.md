@@ -94,6 +94,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Must a commit wait for the leader's disk? | [commit-without-the-leader](commit-without-the-leader.md) |
 | Must a finished job be written three times? | [trailing-follower](trailing-follower.md) |
 | Must a backlog, when the disk is the limit? | [owed-payloads](owed-payloads.md), [coded-fragments](coded-fragments.md) |
+| Can owing begin before the tail is hurt? | [owing-early](owing-early.md) |
 | Are survivors copied, or segments kept? | [spilling](spilling.md) |
 | How is a backlog written only once? | [write-once](write-once.md) |
 | What does a stall ask of the disk? | [stall-bytes](stall-bytes.md) |
@@ -121,7 +122,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How is the beat set, and what do callers get who wait for each enqueue? | [waiting-callers](waiting-callers.md) |
 | Which packets can go, and when should the beat grow? | [beat-by-need](beat-by-need.md) |
 | How many packets does a job take? | [packets-of-a-job](packets-of-a-job.md) |
-| How does the main job compare with 0.4.0? | [figures-at-a445ebd8](figures-at-a445ebd8.md) |
+| How does the main job compare with 0.4.0? | [figures-at-6bf87383](figures-at-6bf87383.md), [figures-at-a445ebd8](figures-at-a445ebd8.md) |
 | What did each step of the fast path gain? | [fast-path-steps](fast-path-steps.md) |
 | Can the JDK's cache replace the warm-up? | [aot-cache](aot-cache.md) |
 | Why is a node slow when it has just started? | [cold-start](cold-start.md) |

@@ -84,7 +84,7 @@ so that the drain read up to 208 MB/s from a disk that was already the limit.
 **This was built in aa54343d, and taken out again as [a patch](log-files-ahead-allocated.patch).** It showed no gain, and [the disk was slower in most runs with it](figures-at-a445ebd8.md#a-suspect-segments-allocated-ahead). On small machines its thread also took 0.1 to 0.2 of a core.
 
 In it the thread that creates a segment's file also allocates it and reads it through. An allocated file reads as zeros with no help from the disk, so that only fills the page cache. The reading is no chore, and the writer never waits for it.
-The bypass for slow pages is gone.
+The bypass for slow pages went with it, came back with its removal, and [is now gone](owing-early.md#the-page-cache).
 
 One writer in C, with a sync after each 300 KB, on ext4 and Linux 6.18. Each cell has two runs of 40 segments, in µs a write.
 

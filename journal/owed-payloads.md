@@ -75,6 +75,19 @@ The longer wait alone left 3 to 6 of 8 seeds of the new test failing. A disk who
 Reading the manual found one more. It tells an operator to take the next disk once `/readyz` answers. But a debtor that leads passes on the cut entries in its own log, so a holder on an old disk could have the whole log and not the payloads.
 A node that has just come back is therefore not ready while it owes what no majority has. Others stay ready, or one dead node would take all three out of a load balancer.
 
+### A holder that did not know of the commit
+
+Seed 9452 of the consensus model lost a payload with one lost disk. A holder had the last cut entry on disk, but restarted without knowing that it was committed. The other holder was wiped, the debtor led, and its log had moved on.
+The first holder then fetched the debtor's state, which replaced the only whole copy. Invariant 2 had counted an entry on disk as kept. A written test of it failed on 8 seeds of 8.
+
+| Fix | Result |
+|---|---|
+| [Cut only once the holders have the commit on disk](owed-payloads-saved-commit.patch) | Safe, but that takes two more writes. With writes of 120 ms, 4 seeds of 30 put off too little, against 1. A longer patience for the holders made failovers slower instead |
+| **Each replica keeps where its last 16 terms ended, and a leader tells a follower that needs its state** | Nothing waits. The follower commits that much of its log, and applies it before it fetches |
+
+Our first version of that left out the term of the commit index, which a new leader has not ended yet, and the seed still failed. With it, that seed and 1,000 fresh ones pass.
+The fault was shown and mended in the model. No test takes the real store through it. A holder that misses over 16 terms while the debt stands is not covered.
+
 ## Planted mistakes
 
 | Mistake | The model's 150 random runs | Its written tests | The simulator |
@@ -123,8 +136,9 @@ B's recovery is the weak phase now. It read 57 MB/s, as the log was bypassing th
 - **A debtor that leads has not been timed under load.** Each of its reads is a request to a holder, which reads the jobs singly, without [the passes in log order](write-once.md#draining). On a cold disk that drains more slowly.
 - **A repeat of an ID of over 48 bytes,** at a debtor that leads, is answered `unknown` until `Repair` has fetched the record, and is logged as damage.
 - **After both holders are lost,** `Repair` gives up about 5,000 payloads a second, by its constants, and the empty replicas wait for that. A debt of millions would take many minutes.
+- **Owing begins [after the disk has slowed down](owing-early.md),** and also on starved machines whose disks are idle.
 - **A stall of an hour has not been run.** `DebtTest` holds a debt for a simulated minute.
-- **A backup is slow while commits are.** With enqueues at 50 to 130 ms it read 400 jobs, or 6.5 MB, a second. It was not traced.
+- **A backup is slow while commits are.** With enqueues at 50 to 130 ms it read 400 jobs, or 6.5 MB, a second. By the code, it has one page in flight for the whole cluster, and each page waits for a commit. That was not measured apart.
 - **A refill competes with the load.** On saturated disks and starved cores, an emptied node took 91 s to catch up in one run, and had not after 102 s in another. Neither lost a job.
 - The planner does not know of debts. It repairs no shard sooner for one, and a preferred leader that owes does not get its shard until it has paid.
 - The rehearsal has no cut entry, so that code is compiled when it is first needed.
