@@ -2,10 +2,10 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.lines.Line;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ final class Front {
   private final NavigableMap<Long, JobRef> jobs = new TreeMap<>();
 
   /** For the read that is under way. */
-  private List<Runnable> waiters = List.of();
+  private Set<Runnable> waiters = Set.of();
 
   private long readBelow;
 
@@ -55,11 +55,12 @@ final class Front {
     jobs.remove(job.sequence());
   }
 
-  /** Returns whether a read must be started for it. */
+  /** Returns whether a read must be started for it. Equal actions run once. */
   boolean awaitRead(Runnable action) {
-    waiters = waiters.isEmpty() ? new ArrayList<>(1) : waiters;
+    boolean isFirst = waiters.isEmpty();
+    waiters = isFirst ? LinkedHashSet.newLinkedHashSet(1) : waiters;
     waiters.add(action);
-    return waiters.size() == 1;
+    return isFirst;
   }
 
   boolean isBeingRead() {
@@ -67,9 +68,9 @@ final class Front {
   }
 
   /** Returns those who waited. */
-  List<Runnable> endRead(long below) {
-    List<Runnable> waited = waiters;
-    waiters = List.of();
+  Collection<Runnable> endRead(long below) {
+    Set<Runnable> waited = waiters;
+    waiters = Set.of();
     readBelow = below;
     reads = Math.min(READS_COUNTED_MAX, reads + 1);
     return waited;

@@ -24,6 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class KeyTurns {
   private static final int LINES_PER_FLUSH = 1_024;
 
+  /**
+   * A line's reviews are equal, so that one waits for a read however many were asked for. Each
+   * passes over all that has been read, and every enqueue into a long line may ask for one.
+   */
+  private record Review(KeyTurns turns, Line line) implements Runnable {
+    @Override
+    public void run() {
+      turns.review(line);
+    }
+  }
+
   private final Proposals proposals;
   private final Transitions transitions;
   private final HashRange hashRange;
@@ -120,7 +131,7 @@ final class KeyTurns {
     if (hashRange.serves(line.key())) {
       Front front = fronts.of(line);
       if (!settle(front)) {
-        reads.readOn(front, () -> review(line));
+        reads.readOn(front, new Review(this, line));
       }
       fronts.release(front);
     }
