@@ -61,6 +61,17 @@ public final class BackedUpChains implements Closeable {
     return chosen;
   }
 
+  /**
+   * Likewise, in a further reading of the latest jobs. That starts before the holds did, so it can
+   * meet the record of a step that the backup already has.
+   */
+  List<JobView> chooseAgain(List<JobView> page) throws IOException {
+    return choose(
+        page.stream()
+            .filter(view -> isLate(view) || view.facts() == null || !view.facts().isKeptStep())
+            .toList());
+  }
+
   boolean hasCompletedSteps() {
     return !completedSteps.isEmpty();
   }

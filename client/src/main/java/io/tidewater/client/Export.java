@@ -179,7 +179,7 @@ final class Export implements BackedUpLines.Source, Closeable {
       throws IOException {
     for (String cursor = from; cursor != null; ) {
       JobPage page = read(new Sweep(operation, Selections.all(), false), cursor);
-      visitor.visit(chains.choose(page.jobs()));
+      visitor.visit(from.isEmpty() ? chains.choose(page.jobs()) : chains.chooseAgain(page.jobs()));
       damaged += page.skipped();
       cursor = page.cursor();
     }

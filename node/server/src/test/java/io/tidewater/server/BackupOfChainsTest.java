@@ -17,7 +17,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +105,63 @@ class BackupOfChainsTest {
       assertThat(ends).doesNotHaveDuplicates().hasSize(TREES << DEPTH);
       assertThat(waitingIn(client, "endless")).hasSize(1);
     }
+  }
+
+  /** Such a step is met twice: by the first reading, and among the jobs that were added later. */
+  @Test
+  void aStepThatIsSavedAsTheBackupBeginsIsNotTakenWithItsFollowUp() throws Exception {
+    var backup = new ByteArrayOutputStream();
+    try (DatedNode old = start("old")) {
+      Tidewater client = old.client();
+      // The later jobs are read only if an ordered one leaves its line.
+      client.enqueue(step("ordered:").orderKey("key"));
+      client.admin().backups().write(new ByteArrayOutputStream(), _ -> {});
+      var hasRead = new AtomicBoolean();
+      CompletableFuture<Integer> saved =
+          CompletableFuture.supplyAsync(() -> 1 + enqueueStepsUntil(client, hasRead));
+      client
+          .admin()
+          .backups()
+          .write(
+              backup,
+              _ -> {
+                if (!hasRead.getAndSet(true)) {
+                  repeatSteps(client, saved.join());
+                }
+              });
+    }
+
+    try (DatedNode fresh = start("fresh")) {
+      restore(fresh, backup.toByteArray(), false);
+      assertThat(
+              Stream.of("steps", "next")
+                  .flatMap(queue -> waitingIn(fresh.client(), queue).stream())
+                  .map(view -> new String(view.job().payload(), UTF_8)))
+          .contains("ordered:")
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  private static int enqueueStepsUntil(Tidewater client, AtomicBoolean stop) {
+    List<CompletableFuture<?>> sent = new ArrayList<>();
+    while (!stop.get() && sent.size() < 2_000) {
+      sent.add(client.enqueueAsync(step(sent.size() + ":")));
+      LockSupport.parkNanos(20_000);
+    }
+    sent.forEach(CompletableFuture::join);
+    return sent.size();
+  }
+
+  /** Completes so many steps, each with a follow-up in the queue "next" that has its payload. */
+  private static void repeatSteps(Tidewater client, int count) {
+    List<CompletableFuture<?>> sent = new ArrayList<>();
+    while (sent.size() < count) {
+      for (Delivery job : lease(client, "steps", 5_000)) {
+        NewJob next = JobRequest.of("t", job.job().payload()).queue("next").toNewJob().withId("");
+        sent.add(client.leases().complete(completion(job), List.of(next)));
+      }
+    }
+    sent.forEach(CompletableFuture::join);
   }
 
   private static List<JobView> waitingIn(Tidewater client, String queue) {
