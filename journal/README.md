@@ -241,6 +241,8 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | What was measured up to ff5f4c3? | [figures-at-ff5f4c3](figures-at-ff5f4c3.md) |
 | What was measured on 0.2.0? | [figures-at-0.2.0](figures-at-0.2.0.md) |
 | What did the runs for 0.2.0 show? | [closing-runs](closing-runs.md) |
+| What do many machines carry, and how calm are faults there? | [many-machines](many-machines.md) |
+| What did the sweeps for 0.5.0 show? | [closing-sweeps-0.5.0](closing-sweeps-0.5.0.md) |
 | How is every combination of features checked? | [reference-model](reference-model.md) |
 | How are two processes kept from being one node? | [fencing-by-run](fencing-by-run.md) |
 | What do an ID's earlier jobs leave behind? | [jobs-of-one-id](jobs-of-one-id.md) |

@@ -1,7 +1,85 @@
 # Ten times the load, and calm faults: the second answer
 
+**Both aims are missed.** On quiet machines a fault costs healthy jobs 1 to 20 s, where the aim is 3, and placing work by room made the worst cases worse. Forty-eight servers again gave way at 180,000 jobs/s.
+
+## The questions
+
 These need real machines, since one machine has neither their network's cost nor neighbours that take its CPU. Each question was written down before its run.
 
 1. What do six servers of four cores carry for 3,000 producers and 3,750 workers, and what does the bare program carry there? Where does their CPU go?
 2. Once work is placed by each machine's room, are faults calm on 27 servers of two cores? The old and the new build run the eight-minute incident in turn, on the same machines.
 3. Do 48 servers of four cores then carry ten times the load, or what do they carry?
+
+The [method](where-the-time-goes.md#method) is as before, and each figure is from one run. Each set of machines is another, and they differ more than the builds do.
+
+## Twenty-seven servers of two cores
+
+45,000 jobs/s for eight minutes, with the database slow from 60 to 360 s. All four runs were checked off whole: each saved 21 million jobs, and lost none.
+Each cell has the enqueue p99 in ms, and then the longest wait of a healthy job in seconds.
+
+| | First machines: 078c51e7 | With [a draft of room](room.md) | Second machines: 078c51e7 | 6795994e |
+|---|---|---|---|---|
+| The bare program's p99, by team | 20 to 191 | | 14 to 51 | |
+| Calm, 40-60 s | 93; 0.4 | 90; 0.6 | 48; 0.2 | 56; 0.3 |
+| The database slow, 60-120 | 123; 1.8 | 141; **3.8** | 169; 1.6 | 145; 2.4 |
+| A server killed, 120-135 | 220; 1.3 | 460; **5.5** | 472; **3.7** | 584; **3.2** |
+| It is back, 135-200 | 259; 2.7 | 251; 2.4 | 345; **3.9** | 497; **7.2** |
+| A zone cut off, 200-260 | 628; **9.2** | 382; **5.1** | 678; **11.9** | 810; **19.9** |
+| It is back, 260-300 | 1,172; **3.6** | 727; 2.8 | 1,876; **6.1** | 1,903; **15.9** |
+| Three servers join, 300-360 | 101; 1.3 | 75; 0.9 | 108; 1.1 | 94; 1.5 |
+| The drain, 360-480 | 101; 0.9 | 125; 1.4 | 118; **7.1** | 101; 0.9 |
+| Extra runs | 102 | 60 | 37 | 30 |
+
+The draft's nodes had 25 s less to warm up, and its cut came 4 s later. 6795994e still had [the keener beat](beat-by-need.md#taken-back). On the second machines the new build ran first.
+
+Where the time went there, as computing, sending, on disk, stolen and idle, in percent of both cores:
+
+| | 078c51e7 | 6795994e |
+|---|---|---|
+| Calm | 16, 45, 3, 2, 34 | 14, 43, 2, 2, 38 |
+| The database slow | 21, 48, 2, 6, 22 | 18, 44, 1, 4, 32 |
+| A zone cut off, with a third of them out | 16, 35, 1, 7, 41 | 14, 32, 0, 5, 48 |
+| The drain | 17, 43, 1, 6, 33 | 16, 43, 1, 3, 35 |
+| Packets that a server sent a second, while the database was slow | 4,296 | 3,483 |
+
+- **The collapse that we had seen in a cut was mostly the machines.** Nearly the same code that made jobs wait six minutes on noisy machines made them wait 9 and 12 s on these.
+- **Moves made their own trouble.** As the zone came back and caught up, eight nodes were called short within 6 s, and seats were passed from node to node for over 10 s. That is when the 15.9 s fell. [The rules were changed afterwards](room.md), and have not run on many machines.
+- **Payloads were still put off** 306 times against 356 on the first machines, though a writer's wait for a core no longer counts.
+
+## Six servers of four cores
+
+With no fault, six quiet servers carried their share of ten times the load at 078c51e7. The bare program's p99 at 56,250 was 32 and 55 ms. None of 5.7 million jobs was lost.
+
+| Jobs/s | Enqueue p50; p99, ms | Longest healthy wait, ms | Computing, sending, on disk, stolen, idle, % |
+|---|---|---|---|
+| 31,000 | 11; 44 | 168 | 19, 39, 2, 3, 36 |
+| 42,000 | 12; 99 | 285 | 15, 38, 2, 6, 39 |
+| 56,250 | 15; 107 | 350 | 17, 41, 1, 5, 35 |
+
+**They do not carry it through a brownout.** In the next run enqueues took seconds from 20 s into it, before any kill. The optimising compiler then took 0.33 of a core, and 0.61 after the kill, against the log's 0.4.
+Enqueue p99 reached 60 s and healthy waits 120 s. All 12 million jobs were checked off, none was lost, and 12,840 ran again. Such a machine is in effect full with a fifth of it idle, as each thread then waits for a core about as long as it runs.
+
+On other machines, one of the six lost half of its cores, and a372317d was behind before the brownout. It lost none of 12 million, and 747 ran again.
+Three of those servers had the compiler's speculation turned off (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`). In the brownout their compilers took 0.14 to 0.29 of a core against 0.17 to 0.36, which is no clear gain.
+
+## Forty-eight servers of four cores
+
+Six do not pass, so bb611cae was offered only 250,000 jobs/s, for 30,000 workers. At 450,000 the bare program had a p99 of 67 to 1,200 ms in 13 teams, fell behind in two, and gave no figure in one.
+
+| Offered, jobs/s | Saved a second | Computing, sending, on disk, stolen, idle, % | The compiler, cores |
+|---|---|---|---|
+| 100,000 | 100,000 | 15, 24, 2, 16, 43 | 0.19 |
+| 180,000 | 167,000 | 31, 35, 1, 14, 20 | 0.53 |
+| 250,000 | 226,000 | 33, 37, 1, 13, 16 | 0.54 |
+| With the database slow | 231,000 | 29, 38, 1, 14, 19 | 0.32 |
+
+**The run failed, and was not checked off.** Some servers lost 60% of their cores to neighbours. Healthy jobs waited 10 s at 100,000 jobs/s, and over four minutes by the end, with millions unfinished.
+Several generators lost 30 to 49% of their cores too, so the workers were part of the limit. One ran out of open files as it wrote its records, and without that part there can be no merge.
+
+## What stands in the way
+
+1. **The network's tunnel takes about 30% of each machine,** more than the server's own code. It follows packets, and a producer that sends little costs [three a job](beat-by-need.md#what-a-job-sends).
+2. **The compiler takes half a core just when a node has none,** as spills, pulls and overload run for the first time. A rehearsal of those paths before a node serves has not been tried at this size.
+3. **A seat's move costs healthy jobs a second or two in a brownout,** so moving work pays only where a machine is far worse than the rest.
+
+The load tool now opens its records' file before it connects, so that a generator that uses up its open files still leaves its part.

@@ -65,6 +65,8 @@ public final class GeneratorMain {
 
   private static void run(BufferedReader orders) throws IOException, InterruptedException {
     Assignment assignment = JsonMapper.shared().readValue(orders.readLine(), Assignment.class);
+    // Opened first, since an overloaded run's connections can use up the limit on open files.
+    var out = new DataOutputStream(Files.newOutputStream(Path.of(assignment.recordsFile())));
     Workload workload = assignment.trial().workload();
     Part part = assignment.part();
     Broker broker = brokerOf(assignment);
@@ -78,8 +80,7 @@ public final class GeneratorMain {
         case PROGRESS ->
             System.out.println(JsonMapper.shared().writeValueAsString(generator.progress()));
         case STOP -> {
-          try (var out =
-              new DataOutputStream(Files.newOutputStream(Path.of(assignment.recordsFile())))) {
+          try (out) {
             generator.stop().writeTo(out);
           }
           System.out.println(READY);
