@@ -269,6 +269,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [Lowering `key_concurrency` all but stopped a backlog](lowered-key-concurrency-stalls-queue.md)
 - [The slots of many removed jobs stayed taken after their workers had reported](many-cancels-hold-slots.md)
 - [Huge batches still ran the smallest node out of heap](many-large-batches-kill-node.md)
+- [With 60,000 queues, idle nodes keep changing the map](many-queues-are-reseated-at-rest.md)
 - [Many jobs that expired together ran a small node out of heap](mass-expiry-fills-memory.md)
 - [A purge of 10,000 running limited jobs ran a node out of heap](mass-purge-of-limited-jobs.md)
 - [Mending one sector dropped most of a table's results](mend-of-results-drops-intact-ones.md)
