@@ -9,7 +9,7 @@
 | Script | At 078c51e7 | Verdict |
 |---|---|---|
 | `lowered-key-concurrency-stalls-queue` | 425 and 3,799 jobs in 45 s | **[A bug, partly fixed](bugs/lowered-key-concurrency-stalls-queue.md#still-slow-in-050)** in ec55dc2c9. It then passed with 165,663, but a traced copy on more crowded cores started only 6,869 |
-| `many-queues` | 0.8 cores at rest, where 0.5 is allowed | **[An open bug](bugs/many-queues-are-reseated-at-rest.md).** With ec55dc2c9 it passed twice with 0.3, but by luck: later spans of the same runs took up to 1.6 |
+| `many-queues` | 0.8 cores at rest, where 0.5 is allowed | **[An open bug](bugs/many-queues-are-reseated-at-rest.md).** With ec55dc2c9 traced copies passed twice with 0.3, but by luck: later spans of the same runs took up to 1.6 |
 | `survivors-edited-jobs-never-run` | `status` exited 1, some 5 s after `accept-risk` | Not explained, as the script kept no output. It stopped before it looked for a job. In three more runs `status` was well, and all 30 jobs ran |
 | `split-with-retries` | One split of two in 150 s | Not traced. In one more run both ended in 56 s. No node ran out of heap, which is the fault that it guards against |
 | `broken-worker-slows-its-type` | 17,172, 15,978 and 15,376 jobs, where each try needs 16,000 | Not traced. With ec55dc2c9 it did 16,765, 18,029 and 18,234. The [old fault](bugs/broken-worker-passes-for-overload.md) left about 5,000 |

@@ -22,4 +22,4 @@ On busy cores the same script started 425 and 3,799 jobs at 078c51e7, as it had 
 
 **No gain in time is proven.** The runs were not alike, as other work shared their cores. Traced copies started 173,182 jobs before the change, and 6,869 and 278,829 after it. The script itself then started 165,663.
 
-**Open.** The rest is linear: a leader took back 10,000 to 14,000 turns a second, and checked only 128 leases in those 25 s. By reading, a lease's read waits behind those of every other line that is under review.
+**Open.** The rest is linear: a leader took back 10,000 to 14,000 turns a second, and checked only 128 leases in the first 10 s or so of polling. By reading, a lease's read waits behind those of every other line that is under review.
