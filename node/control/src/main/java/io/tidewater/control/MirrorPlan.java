@@ -133,6 +133,10 @@ final class MirrorPlan {
     if (latest != null && (seen == null || seen.stage() != latest.stage())) {
       stageSinceMillis = now;
       readAtMillis = now;
+      if (latest.stage() == Stage.PROMOTED) {
+        // Whether a returning primary is closed must not depend on how soon it returns.
+        primary.abandonCalls();
+      }
     }
     seen = latest;
     seenVersion = map.version();

@@ -33,6 +33,9 @@ public interface Primary {
   /** Tries to make it {@link Replaced}. Its map tells whether that worked. */
   void close(Mirroring of, long successor, Runnable tried);
 
+  /** Fails the calls that are still being tried. */
+  default void abandonCalls() {}
+
   /** Gives the request its ID, and takes it to the shard that owns its hashes. */
   void pull(
       Mirroring of,

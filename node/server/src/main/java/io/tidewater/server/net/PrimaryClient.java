@@ -92,6 +92,11 @@ public final class PrimaryClient implements Primary, AutoCloseable {
   }
 
   @Override
+  public void abandonCalls() {
+    close();
+  }
+
+  @Override
   public void pull(
       Mirroring of,
       ShardRequest.Pull request,
