@@ -169,7 +169,10 @@ public final class BulkOperation {
 
   private void fail(Throwable thrown) {
     Throwable failure = partial(TidewaterException.translate(thrown));
-    report(failure).thenRun(() -> result.completeExceptionally(failure));
+    // A selection that cannot be sent may not be describable either, and the call must still end.
+    CompletableFuture.completedFuture(failure)
+        .thenCompose(this::report)
+        .whenComplete((reported, trouble) -> result.completeExceptionally(failure));
   }
 
   private CompletableFuture<?> report(@Nullable Throwable failure) {
