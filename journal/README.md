@@ -232,6 +232,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Which test guards each bug that a seed found? | [seeds-to-tests](seeds-to-tests.md) |
 | Do real upgrades and the old reproductions pass on 0.3.0? | [closing-checks](closing-checks.md) |
 | What did 0.4.0's fixes cost, and do its large runs pass? | [closing-checks-0.4.0](closing-checks-0.4.0.md) |
+| Do 0.5.0's promises hold for clients under faults? | [closing-record-0.5.0](closing-record-0.5.0.md) |
 | Do the old reproductions pass on 0.5.0? | [closing-checks-0.5.0](closing-checks-0.5.0.md) |
 | What do 0.5.0's fixes cost the main job? | [cost-of-right-answers](cost-of-right-answers.md) |
 | How are the tests kept quick, and their verdicts steady? | [test-stages](test-stages.md) |
