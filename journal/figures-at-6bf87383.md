@@ -47,3 +47,18 @@ That build [owed from the start of a stall](owing-early.md#owing-from-the-start)
 The worst phase was the last recovery, at 31 to 49 ms against 25 to 38. A small sync's p99 was under 6 ms there, so the disk was not the cause. The cause was not traced.
 
 `scripts/small-nodes --quick` ran twice on that build and machine. The longest healthy wait was 1,550 and 934 ms after the kill, and 226 and 356 after the return. An earlier build had 1,580 and 614 on a disturbed host.
+
+## Single runs at b6afb75d
+
+These ran in this order on one more fresh machine, with no run of 0.4.0 beside them.
+
+| Workload, seed | Result | Slow phases: enqueue p99, ms |
+|---|---|---|
+| `brownout` at scale 2 in memory, 7751 | Failed: 85.9; 308; 100; 32. Every other limit was met | 10-30 s: 119. 30-60: 29. 140-170: 88. 170-200: 259. 200-230: 44 |
+| `brownout-keyed`, 7752 | Failed: 64.6; 127; 191; 4. 32,487 jobs were left after the recovery, against 10,000, and the rule that every job finishes in time and intact was broken. We did not keep the detail | 140-170: 68. 170-200: 116. 200-230: 47, with small syncs at 9 to 14 |
+| `failover`, 7753 | No result: our own time limit ended it | |
+
+Scale 2 was worse than the 30 ms of [3f9c5187](figures-at-a445ebd8.md), which was not its machine's first run. Its slow phases are those that take fresh memory, which we suspect and did not trace.
+In a short run of 078c51e7 at that scale, which was not a first run, the log's loop was the busiest thread, at 72%.
+
+`web-tier` and the rate within the limits were not measured. `rigs/peers/bin/bench.sh PEER warm max search` finds that rate, for `tidewater -Dtypes=4000` and for `kafka-share -Dtypes=6 -Dlanes=6`.

@@ -65,7 +65,7 @@ In one stall of 190 s on that disturbed host, a second's slowest enqueue was usu
 
 ## The page cache
 
-The bypass for slow new pages is gone (81359dfb). With it, a fresh machine's first run of 18d105af again read 121 MB/s from the slow disk in its recovery. Without it no recovery has read over 3.
+The bypass for slow new pages is gone (81359dfb). With it, a fresh machine's first run of 18d105af again read 121 MB/s from the slow disk in its recovery. Without it no recovery from a total stall has read over 3.
 It was not timed by itself, and the writer's copy into fresh memory still takes 25 µs a job at worst. Segments allocated ahead stay out, and were not run again.
 
 The bypass above 400 MB/s stays. The peers' driver flat out for 15 s, in turn, on a disturbed host:
