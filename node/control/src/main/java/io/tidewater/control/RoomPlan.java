@@ -45,7 +45,7 @@ final class RoomPlan {
     usualLoad = Room.median(survey.rooms().values().stream().mapToDouble(Room::load));
     survey.roles().forEach(role -> roles.put(new Key(role), role));
     survey.roles().stream()
-        .filter(role -> roomOf(role.holder()).isShort() && roomOf(role.holder()).isSettled())
+        .filter(role -> roomOf(role.holder()).isShort() && roomOf(role.holder()).mayGive())
         .collect(Collectors.groupingBy(Role::holder))
         .entrySet()
         .stream()

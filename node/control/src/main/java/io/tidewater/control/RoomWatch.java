@@ -36,6 +36,9 @@ final class RoomWatch {
   /** A move would only prolong the jolt of a failover, or of the last move. */
   private static final long SETTLE_MILLIS = 6_000;
 
+  /** A role from a node that was short comes with a backlog, which would fill any other too. */
+  private static final long DRAIN_MILLIS = 15_000;
+
   /** The delay that counts as half a load, so that four times as much makes a node short. */
   private static final double HALF_LOAD_MICROS = 3_000;
 
@@ -68,6 +71,7 @@ final class RoomWatch {
     double load;
     int roles;
     long gainedAtMillis;
+    long relievedAnotherAtMillis = Long.MIN_VALUE / 2;
     boolean hasBeenReady;
     boolean isReportedShort;
     long gaveAtMillis = Long.MIN_VALUE / 2;
@@ -83,6 +87,10 @@ final class RoomWatch {
       return nowMillis - gainedAtMillis >= SETTLE_MILLIS;
     }
 
+    boolean isRelievedBy(int rolesLeft) {
+      return rolesLeft < roles && load >= Room.SHORT;
+    }
+
     long restsUntilMillis() {
       return gaveAtMillis + (REST_MILLIS << relapses);
     }
@@ -91,6 +99,9 @@ final class RoomWatch {
   private final Map<Integer, History> histories = new TreeMap<>();
   private final Set<Integer> slow = new TreeSet<>();
   private long overloadedAtMillis = Long.MIN_VALUE / 2;
+
+  /** When a node with replicas was last heard anew. A new control leader hears all of them anew. */
+  private long returnedAtMillis = Long.MIN_VALUE / 2;
 
   RoomWatch(ClusterMap map) {
     map.members().stream().filter(ClusterMap.Member::isSlow).forEach(each -> slow.add(each.id()));
@@ -127,11 +138,17 @@ final class RoomWatch {
                 .filter(load -> load.intake() > 0)
                 .mapToDouble(Load::commitMicros));
     double harmless = Math.max(COMMIT_MICROS_MIN, TIMES_THE_USUAL_COMMIT * usualCommit);
+    boolean isRelief =
+        histories.entrySet().stream()
+            .anyMatch(each -> each.getValue().isRelievedBy(counts.getOrDefault(each.getKey(), 0)));
     reports.forEach((node, report) -> {
       boolean showsLink = usualCommit > 0 && !shortHanded.contains(node);
       double linkLoad = showsLink ? loadOfDelay(report.load().commitMicros() - harmless) : 0;
       History history = historyOf(node, report, nowMillis);
-      countRoles(history, counts.getOrDefault(node, 0), nowMillis);
+      if (history.recent.isEmpty() && works.containsKey(node)) {
+        returnedAtMillis = nowMillis;
+      }
+      countRoles(history, counts.getOrDefault(node, 0), isRelief, nowMillis);
       double work = fixedWork + works.getOrDefault(node, 0.0);
       double latest = Math.max(cpuLoadOf(report.load()), linkLoad);
       add(history, latest, work, nowMillis);
@@ -151,6 +168,8 @@ final class RoomWatch {
     overloadedAtMillis = usualLoad >= OVERLOAD ? nowMillis : overloadedAtMillis;
     // Backlogs are then worked off at full load, and some sooner than others.
     boolean isRecovering = nowMillis - overloadedAtMillis < REST_MILLIS;
+    // A node that has returned is about to take roles back, which would otherwise move twice.
+    boolean isRegrouping = nowMillis - returnedAtMillis < REST_MILLIS;
     slow.retainAll(histories.keySet());
     Map<Integer, Room> rooms = new TreeMap<>();
     histories.forEach((node, history) -> {
@@ -167,7 +186,9 @@ final class RoomWatch {
       double own = Math.max(history.loadPerWork, history.recent.getLast().loadPerWork());
       // An idle node does not show what work would cost it.
       double perWork = atWork.contains(node) ? own : Math.max(own, usualPerWork);
-      rooms.put(node, new Room(history.load, history.work, perWork, isSettled, isResting));
+      boolean mayGive =
+          isSettled && !isRegrouping && nowMillis - history.relievedAnotherAtMillis >= DRAIN_MILLIS;
+      rooms.put(node, new Room(history.load, history.work, perWork, isSettled, mayGive, isResting));
     });
     return rooms;
   }
@@ -179,10 +200,11 @@ final class RoomWatch {
             old != null && old.boot == report.boot() ? old : new History(report.boot(), nowMillis));
   }
 
-  private static void countRoles(History history, int roles, long nowMillis) {
+  private static void countRoles(History history, int roles, boolean isRelief, long nowMillis) {
     if (roles > history.roles) {
       history.gainedAtMillis = nowMillis;
-    } else if (roles < history.roles && history.load >= Room.SHORT) {
+      history.relievedAnotherAtMillis = isRelief ? nowMillis : history.relievedAnotherAtMillis;
+    } else if (history.isRelievedBy(roles)) {
       gave(history, nowMillis);
     }
     history.roles = roles;

@@ -118,6 +118,29 @@ class RoomTest {
   }
 
   @Test
+  void aNodeThatIsFullFromTheRoleThatItTookDoesNotPassItOn() {
+    cluster.machine(1).cost = 1.3;
+    for (int second = 0; second < 10 && changes.isEmpty(); second++) {
+      cluster.run(SECOND);
+    }
+    int taker = cluster.map.shards().getFirst().leaderForNow();
+    assertThat(taker).isNotEqualTo(1);
+    cluster.machine(taker).lagMicros = 200_000;
+    cluster.run(12 * SECOND);
+    assertThat(changes).allMatch(map -> map.shards().getFirst().leaderForNow() == taker);
+  }
+
+  @Test
+  void aNewControlLeaderMovesNothingUntilAnyRecoveryIsOver() {
+    cluster.replaceControlLeader();
+    cluster.machine(1).cost = 1.3;
+    cluster.run(25 * SECOND);
+    assertThat(changes).isEmpty();
+    cluster.run(15 * SECOND);
+    assertThat(busiest()).isLessThan(Room.SHORT + Room.MARGIN);
+  }
+
+  @Test
   void aWholeTeamThatIsShortGivesUpItsSeats() {
     List.of(1, 2, 3).forEach(node -> cluster.machine(node).cost = 1.1);
     cluster.run(30 * SECOND);
