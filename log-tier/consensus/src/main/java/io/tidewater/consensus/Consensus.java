@@ -128,6 +128,11 @@ public final class Consensus implements Component {
     return host.wal().isBusy() ? OptionalLong.of(host.wal().lagMillis()) : OptionalLong.empty();
   }
 
+  /** A sample of how long a message waits for this node's threads. */
+  public void lagged(long nanos) {
+    host.wal().loopLagged(nanos / 1_000_000);
+  }
+
   /** Of all groups' entries that their machines have yet to see. */
   public long unappliedBytes() {
     return host.wal().unappliedBytes();

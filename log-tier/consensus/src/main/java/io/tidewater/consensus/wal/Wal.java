@@ -56,6 +56,10 @@ public final class Wal {
   private boolean retrying;
   private long backlogBytes;
   private long busySinceMillis;
+
+  /** The part of the time since then that the loop's own lag explains. */
+  private long loopLagMillis;
+
   private long lastWriteMillis;
   private long retryAtMillis;
   private long bytesUnderWay;
@@ -175,7 +179,24 @@ public final class Wal {
 
   /** How long the last write took, or the present one has taken if that is longer. */
   public long lagMillis() {
-    return Math.max(lastWriteMillis, isBusy() ? time.millis() - busySinceMillis : 0);
+    return Math.max(lastWriteMillis, isBusy() ? diskMillis() : 0);
+  }
+
+  /**
+   * A sample of how long a message waits for the loop. Word of a finished write waits as long,
+   * which must not pass for a slow disk. See journal/room.md.
+   */
+  public void loopLagged(long millis) {
+    loopLagMillis = Math.max(loopLagMillis, Math.min(millis, time.millis() - busySinceMillis));
+  }
+
+  private void startTiming() {
+    busySinceMillis = time.millis();
+    loopLagMillis = 0;
+  }
+
+  private long diskMillis() {
+    return time.millis() - busySinceMillis - loopLagMillis;
   }
 
   /** How long the disk stalls, if it keeps doing so. */
@@ -240,7 +261,7 @@ public final class Wal {
       write(batch);
     } else if (starved && !wasStarved) {
       LOG.debug("Entries wait for a checkpoint to free the write-ahead log");
-      busySinceMillis = time.millis();
+      startTiming();
     }
   }
 
@@ -278,7 +299,7 @@ public final class Wal {
       batcher.dropEntriesThatLeftTheRing();
       writesUnderWay++;
       oneAtATime = true;
-      busySinceMillis = time.millis();
+      startTiming();
       ring.chores().unlinkDurably(file);
       doChores(Pool.WAL, () -> finished(0, false));
     }
@@ -327,7 +348,9 @@ public final class Wal {
     int removalCount = batcher.pendingRemovals();
     boolean uncached = cacheUse.bypasses(batch.recordBytes(), ring.readBytes(), time.millis());
     boolean onlyCopy = commitsAlone();
-    busySinceMillis = writesUnderWay++ == 0 ? time.millis() : busySinceMillis;
+    if (writesUnderWay++ == 0) {
+      startTiming();
+    }
     bytesUnderWay += batch.recordBytes();
     writtenEnd = batch.end();
     long askedAtNanos = platform.clock().monotonicNanos();
@@ -369,8 +392,8 @@ public final class Wal {
     oneAtATime = failed;
     retrying = failed;
     bytesUnderWay -= bytes;
-    lastWriteMillis = time.millis() - busySinceMillis;
-    busySinceMillis = time.millis();
+    lastWriteMillis = diskMillis();
+    startTiming();
     stalls.wrote(lastWriteMillis, time.millis());
     if (lastWriteMillis >= SLOW_WRITE_MILLIS) {
       LOG.info("A write to the log took {} ms", lastWriteMillis);

@@ -234,6 +234,7 @@ public final class Node implements Side {
   public void lagged(long nanos) {
     log.activity().lag().add(nanos);
     shortage.lagged(nanos);
+    consensus.lagged(nanos);
   }
 
   /** What lets clients' enqueues in. For the log's side. */
