@@ -11,7 +11,7 @@ import java.util.stream.DoubleStream;
  * @param loadPerWork to expect. It is the worse of the mean and the latest, so that a rise that
  *     meets all nodes at once shows none of them to have room
  * @param isSettled its load is no jolt of taking up a role, nor part of an overload of all
- * @param mayGive it is settled, has not just relieved another node, and none has just returned
+ * @param mayGive it is settled, has not just relieved another node, and no other has just returned
  * @param isResting it has lately been short, and had to give up a role
  */
 record Room(double load, double work, double loadPerWork, boolean isSettled, boolean mayGive, boolean isResting) {

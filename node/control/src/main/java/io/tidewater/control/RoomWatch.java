@@ -72,6 +72,10 @@ final class RoomWatch {
     int roles;
     long gainedAtMillis;
     long relievedAnotherAtMillis = Long.MIN_VALUE / 2;
+
+    /** It had replicas when it was first heard. To a new control leader, all such have returned. */
+    boolean hasReturned;
+
     boolean hasBeenReady;
     boolean isReportedShort;
     long gaveAtMillis = Long.MIN_VALUE / 2;
@@ -87,6 +91,10 @@ final class RoomWatch {
       return nowMillis - gainedAtMillis >= SETTLE_MILLIS;
     }
 
+    boolean isJustBack(long nowMillis) {
+      return hasReturned && nowMillis - sinceMillis < REST_MILLIS;
+    }
+
     boolean isRelievedBy(int rolesLeft) {
       return rolesLeft < roles && load >= Room.SHORT;
     }
@@ -99,9 +107,6 @@ final class RoomWatch {
   private final Map<Integer, History> histories = new TreeMap<>();
   private final Set<Integer> slow = new TreeSet<>();
   private long overloadedAtMillis = Long.MIN_VALUE / 2;
-
-  /** When a node with replicas was last heard anew. A new control leader hears all of them anew. */
-  private long returnedAtMillis = Long.MIN_VALUE / 2;
 
   RoomWatch(ClusterMap map) {
     map.members().stream().filter(ClusterMap.Member::isSlow).forEach(each -> slow.add(each.id()));
@@ -145,9 +150,7 @@ final class RoomWatch {
       boolean showsLink = usualCommit > 0 && !shortHanded.contains(node);
       double linkLoad = showsLink ? loadOfDelay(report.load().commitMicros() - harmless) : 0;
       History history = historyOf(node, report, nowMillis);
-      if (history.recent.isEmpty() && works.containsKey(node)) {
-        returnedAtMillis = nowMillis;
-      }
+      history.hasReturned |= history.recent.isEmpty() && works.containsKey(node);
       countRoles(history, counts.getOrDefault(node, 0), isRelief, nowMillis);
       double work = fixedWork + works.getOrDefault(node, 0.0);
       double latest = Math.max(cpuLoadOf(report.load()), linkLoad);
@@ -168,8 +171,7 @@ final class RoomWatch {
     overloadedAtMillis = usualLoad >= OVERLOAD ? nowMillis : overloadedAtMillis;
     // Backlogs are then worked off at full load, and some sooner than others.
     boolean isRecovering = nowMillis - overloadedAtMillis < REST_MILLIS;
-    // A node that has returned is about to take roles back, which would otherwise move twice.
-    boolean isRegrouping = nowMillis - returnedAtMillis < REST_MILLIS;
+    long justBack = histories.values().stream().filter(each -> each.isJustBack(nowMillis)).count();
     slow.retainAll(histories.keySet());
     Map<Integer, Room> rooms = new TreeMap<>();
     histories.forEach((node, history) -> {
@@ -186,6 +188,8 @@ final class RoomWatch {
       double own = Math.max(history.loadPerWork, history.recent.getLast().loadPerWork());
       // An idle node does not show what work would cost it.
       double perWork = atWork.contains(node) ? own : Math.max(own, usualPerWork);
+      // Another node is about to take roles back, which would otherwise move twice.
+      boolean isRegrouping = justBack > (history.isJustBack(nowMillis) ? 1 : 0);
       boolean mayGive =
           isSettled && !isRegrouping && nowMillis - history.relievedAnotherAtMillis >= DRAIN_MILLIS;
       rooms.put(node, new Room(history.load, history.work, perWork, isSettled, mayGive, isResting));
