@@ -114,20 +114,47 @@ Three other seeds of twelve nodes made 390 to 492 dials. Seed 1 of three nodes s
 
 **The workers that were blamed in an overload were probably not sound.** Of 610 warnings among 48 servers, 487 named one generator's process, and 12 of 14 did among six. Those generators were saturated, so their workers did stall. `FaultyWorkers` is unchanged.
 
-## Twelve nodes still fail
+## Twelve nodes past capacity
 
-The figures above are from just before the last rebase. At 672ab1d56 and b47616e1f, `PastCapacityTest` with twelve nodes fails: after the recovery the enqueue p99 is 41 ms, against 25. It makes 1,016 dials, and finishes 4,059 jobs/s. The trace has three steps.
+At 72a41ca15 `PastCapacityTest` failed with twelve nodes: after the recovery the enqueue p99 was 39 ms, against 25. Seats were going home in the seconds that it measures. Seeds 1 to 3 passed.
+They had left home because two teams kept losing their leaders until 25 s or more after the overload. A trace of each node's messages and of its governor showed three causes.
 
-1. From the tenth second of the overload, the team that also holds the control group loses its leaders again and again, and lags by up to 1.9 s. Why is not traced.
-2. The control group reaches term 16, and each new leader has forgotten the overload. So it moves roles during the recovery.
-3. Nodes 11, 6 and 7 are each full for a while, probably with a seat's backlog, and give up their roles. Two are called slow. A seat's move then falls into the seconds that the test measures.
+| Cause | Change |
+|---|---|
+| In a lull of 1.5 s, the growth that the governor allows rose from 20 to 4,600 jobs/s, at a node that finished 400. Rounds of the loop then took over 500 ms, so leaders found their majorities silent. No job finished any more, so any lag was borne | **Not changed.** See below |
+| A write was timed until the loop heard of it. So a busy node took its disk for slow, and its leads went round the team, the control group's too | The loop's lag is left out of a write's time |
+| Each new control leader knew of no overload, and moved roles after 6 s. Their takers were then full, and passed them on | No role is given up for 30 s after another node with replicas is heard anew, as all are by a new leader. One that relieved another keeps its roles for 15 s |
 
-Start with the first. Next, a node that is full from draining should keep its seat, as any other would be full too.
+| Seed 4 | Jobs/s | Dials, of 1,200 | Enqueue p99 afterwards, ms | Leads lost to silence |
+|---|---|---|---|---|
+| Before | 4,059 | 1,016 | 39 | 40 |
+| The write's time alone. Seed 3 then made 1,170 dials | 4,179 | 747 | 7 | 7 or more |
+| That, and no growth while the latest sample lags | 4,477 | 489 | Not run | 1 or more |
+| That, and always doubling in 0.75 s. It would hold senders longer after every hiccup | 4,722 | 552 | 7 | 0 |
+| The patch below and the 30 s, with writes timed as before. Seed 5 then lost 8 leads, and took 56 s to recover | 4,731 | 573 | 8 | 0 |
+
+With the two changes that were kept, the p99 has margin, but seed 3's dials have almost none. It made 241 before.
+
+| Seed | Jobs/s | Dials | Enqueue p99 afterwards, ms | Leads lost to silence |
+|---|---|---|---|---|
+| 2 | 3,990 | 784 | 7 | 17 |
+| 3 | 3,915 | 1,170 | 7 | 2 |
+| 4 | 4,179 | 747 | 7 | 7 |
+| 5 | 4,667 | 316 | 7 | 0 |
+
+**Left out: [slower growth after a lasting shortage](room-slow-growth.patch).** With it as well, seeds 1, 2, 3 and 5 made 270, 388, 429 and 422 dials, lost one lead between them, and ended with a p99 of 7 or 8 ms. Seed 4 passed too.
+But seed 1 of three nodes then ends with a p99 of 25 ms, where it has 23 without. That figure is steady, at 360 jobs/s. Each worker there gets about a job a second, and so seems to probe after each (`Feeds.checkLull`): 100 requests a second at a node.
+With the patch all three nodes got those, and without it only one. A gap of 2 s between such probes passed, but only as the test then found a lower rate to be within its limits. Make those probes cheaper first, and then apply the patch.
+
+The rules on giving up roles are also meant for 27 real servers. When a zone returned there, nine nodes were short within 5 s and gave seats to each other, just before the zone took them back. Healthy jobs waited up to 16 s.
+Earlier in that run, two nodes passed a role on 6 s after they had taken one. **None of these changes has run on real machines.** They do not explain that run's wait of 20 s during the cut, in which only two nodes gave anything up.
+A starved node now waits up to 30 s for relief after a return or a change of control leader. With 30 s in place of the 15, a shard that is too much for any node took longer to come to rest.
 
 ## What is left
 
 - The governor's meters are still classes of their own: `LagProbe`, `CpuShortage`, `LagTolerance` and `DrainMeter`. Busy time cannot replace them, as it does not say whether holding senders would help a delivery ([one-governor.md](one-governor.md)).
 - The width stays. It also keeps enough slots at each dispatcher, and spreads a crowd of workers before any load shows.
+- A leader at which no job finishes still bears any lag, and a refused enqueue costs CPU but no credit. Both prolong a collapse once it has begun.
 - A failover goes to the deputy, however short that is. The role leaves it again after 6 s.
 - A dispatcher that is short holds back the leaders that it replicates, and not those of the seats that it has taken.
 - While most nodes are in overload, one that joins gets no seats for their sake.

@@ -14,7 +14,13 @@ import java.util.stream.DoubleStream;
  * @param mayGive it is settled, has not just relieved another node, and no other has just returned
  * @param isResting it has lately been short, and had to give up a role
  */
-record Room(double load, double work, double loadPerWork, boolean isSettled, boolean mayGive, boolean isResting) {
+record Room(
+    double load,
+    double work,
+    double loadPerWork,
+    boolean isSettled,
+    boolean mayGive,
+    boolean isResting) {
   static final Room UNMEASURED = new Room(0, 0, 0, false, false, false);
 
   /** On machines of two and of four cores, enqueues slow steeply from here on. */
