@@ -4,8 +4,8 @@
 
 **How it showed.**
 
-- A node started on another host's certificate, or on a revoked one. The same check guards a reload, so it would also take up a renewal that left out its advertised name.
-- Ten unusable keys and certificates were refused in the JDK's words, such as `Invalid CertificateVerify signature`, with no file named. A directory in place of the tokens gave only `Is a directory`.
+- A node started on a certificate that did not name its host, or on a revoked one. The same check guards a reload, so it would also take up a renewal that left out its advertised name.
+- Eleven unusable keys and certificates were refused in the JDK's words, such as `Invalid CertificateVerify signature`, with no file named. A directory in place of the tokens gave only `Is a directory`.
 - The JDK read a list of two certificates, whose second was cut short, as a list of one. `certs --revoke` dropped the first of a list that had a byte order mark.
 - `join = a:1 b:2` passed as one address.
 
