@@ -133,10 +133,12 @@ They had left home because two teams kept losing their leaders until 25 s or mor
 | That, and always doubling in 0.75 s. It would hold senders longer after every hiccup | 4,722 | 552 | 7 | 0 |
 | The patch below and the 30 s, with writes timed as before. Seed 5 then lost 8 leads, and took 56 s to recover | 4,731 | 573 | 8 | 0 |
 
-With the two changes that were kept, the p99 has margin, but seed 3's dials have almost none. It made 241 before.
+With the two changes that were kept, all five seeds pass, but floods still cost leads, and seeds 1 to 3 are worse than before. They had made 387, 386 and 241 dials, and seeds 1 and 2 had lost 0 and 2 leads.
+Seed 1 now takes 58 s to clear its backlog, where it took 29.
 
 | Seed | Jobs/s | Dials | Enqueue p99 afterwards, ms | Leads lost to silence |
 |---|---|---|---|---|
+| 1 | 4,077 | 780 | 9 | 35 |
 | 2 | 3,990 | 784 | 7 | 17 |
 | 3 | 3,915 | 1,170 | 7 | 2 |
 | 4 | 4,179 | 747 | 7 | 7 |
