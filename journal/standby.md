@@ -77,5 +77,5 @@ An idle cluster sent 456 bytes a second when empty, 416 with 105,000 jobs and 41
 - **The full rate.** Nothing was run above a twentieth of it. One shard moves one page of at most 32 MB in a round trip and its transfer, and a page is encoded and encrypted in one piece on a thread that also serves clients. Whether that holds 75 MB/s a shard, and what it adds to enqueues, needs two real regions.
 - **A link that is too thin** gives no new snapshot until it has caught up, and a promotion then removes all that came since the last. A snapshot of only the records below some number would be sound while no successor, payload or tick lies beyond it.
 - **While a count waits for the standby,** its sender repeats it every 250 ms. That cost to batches was not measured.
-- The two limits on the operator's page that concern batches and SQS moves are known from reading, and have no test. The second would go if a moved message's ID shared the top bits of its hash, as a follow-up's does.
+- A promoted batch [can await a part that has ended](bugs/promoted-batch-awaits-ended-part.md).
 - `tidewater chaos` has no standby, so real nodes under faults have had only the one short run above.

@@ -67,6 +67,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [The HTTP clients dropped the path of an address](clients-drop-path-prefix.md)
 - [A clone that advertised a live node's address stopped that node](clone-stops-live-node.md)
 - [A Java bulk operation with a rate never ended if its client was closed](closed-client-hangs-bulk-operation.md)
+- [After a planned promotion, jobs ran again whose completions had been confirmed](closed-primary-confirms-outcomes.md)
 - [A closed Python client ran jobs and dropped their outcomes](closed-python-client-runs-jobs.md)
 - [Two collapsing downstreams share one limit](collapses-share-a-limit.md)
 - [Room that was kept for a compaction stopped the log for good](compaction-claim-stops-log.md)
@@ -380,6 +381,8 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A poller that did not name its queues was charged for another dispatcher's job](poller-without-header.md)
 - [After a graceful restart, polls waited at the wrong dispatcher](polls-stranded-after-restart.md)
 - [A node with all its connections taken failed its liveness probe](probes-refused-at-connection-limit.md)
+- [After a forced promotion, a batch can await a part that has ended](promoted-batch-awaits-ended-part.md)
+- [A forced promotion lost messages that had moved to their dead-letter queue](promotion-loses-moved-message.md)
 - [A purge by time removed a payload that came after the cutoff](purge-by-time-takes-newer.md)
 - [A purge, redrive or listing that spanned a salvage ended early](purge-ends-early-at-salvage.md)
 - [A purge left an ID held by an older dead letter](purge-leaves-id-held.md)

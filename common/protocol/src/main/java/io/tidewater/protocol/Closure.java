@@ -49,11 +49,11 @@ public enum Closure {
 
   /** Whether its shards serve the request all the same. A replaced cluster can still be read. */
   public boolean admits(ShardRequest request) {
-    boolean endsRun = request instanceof ShardRequest.Settle;
     return switch (this) {
-      case RESTORING -> endsRun || request instanceof ShardRequest.Restore;
+      case RESTORING ->
+          request instanceof ShardRequest.Settle || request instanceof ShardRequest.Restore;
       case STANDBY -> false;
-      case REPLACED -> endsRun || onlyReads(request);
+      case REPLACED -> onlyReads(request);
     };
   }
 

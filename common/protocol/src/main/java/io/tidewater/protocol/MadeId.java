@@ -3,7 +3,9 @@ package io.tidewater.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,11 +59,27 @@ public final class MadeId {
    */
   public static String ofFollowUp(LeaseToken lease, int index, LongPredicate isServed) {
     HexFormat hex = HexFormat.of();
-    String place = hex.toHexDigits(placeOf(lease.key().hash()), PLACE_DIGITS);
     String step = Long.toHexString(lease.key().sequence());
-    String body = place + hex.toHexDigits(lease.leaseId()) + step + "-" + index;
+    String name = hex.toHexDigits(lease.leaseId()) + step + "-" + index;
+    return beside(lease.key().hash(), salt -> salt == 0 ? name : name + "-" + salt, isServed);
+  }
+
+  /**
+   * For the copy that takes a job's place in another queue. No split parts it from the original, so
+   * a standby has one of the two however far its shards have come. It names no step.
+   */
+  public static String ofCopy(long originalHash, RandomGenerator random, LongPredicate isServed) {
+    HexFormat hex = HexFormat.of();
+    return beside(
+        originalHash,
+        salt -> hex.toHexDigits(random.nextLong()) + hex.toHexDigits(random.nextLong()),
+        isServed);
+  }
+
+  private static String beside(long parentHash, IntFunction<String> name, LongPredicate isServed) {
+    String place = HexFormat.of().toHexDigits(placeOf(parentHash), PLACE_DIGITS);
     for (int salt = 0; ; salt++) {
-      String id = of(FOLLOW_UP, salt == 0 ? body : body + "-" + salt);
+      String id = of(FOLLOW_UP, place + name.apply(salt));
       long hash = JobKey.hashOf(id);
       if (!mayBePart(hash) && isServed.test(hash)) {
         return id;

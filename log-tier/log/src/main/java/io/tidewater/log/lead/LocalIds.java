@@ -2,15 +2,19 @@ package io.tidewater.log.lead;
 
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.MadeId;
 import io.tidewater.protocol.OrderedId;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
 /** Makes IDs that fall on this shard, and are too random for any job to have them. */
 record LocalIds(HashRange hashRange, RandomGenerator random) {
-  /** For the copy of a job, which keeps its order key and so its shard. */
+  /** For the copy of a job, which stays on the original's shard through any split. */
   String newIn(String queue, Job original) {
-    return OrderedId.whole(OrderedId.keyOf(original.id()), newIn(queue));
+    String key = OrderedId.keyOf(original.id());
+    return key != null
+        ? OrderedId.whole(key, newIn(queue))
+        : MadeId.ofCopy(JobKey.hashOf(original.id()), random, hashRange::serves);
   }
 
   String newIn(String queue) {

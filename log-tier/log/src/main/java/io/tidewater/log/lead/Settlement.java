@@ -16,6 +16,7 @@ import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.resend.RecentOutcomes;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
@@ -119,6 +120,7 @@ public final class Settlement {
     if (job == null
         || !job.isUnfinished()
         || job.version() != null
+        || isReplaced()
         || policies.get().rememberMillis(job.name()) > 0
         || policies.get().keepsFinished(job.name())
         || transitions.mayFollowRecord(job)
@@ -388,6 +390,12 @@ public final class Settlement {
   }
 
   private void answer(Pending next, Outcome.Status status) {
-    proposals.afterCommit(() -> next.asker().answer(status));
+    boolean isInDoubt = status == Outcome.Status.OK && !next.is(Action.EXTEND) && isReplaced();
+    proposals.afterCommit(() -> next.asker().answer(isInDoubt ? Outcome.Status.UNKNOWN : status));
+  }
+
+  /** The standby may then have its last snapshot, and run a job whose end is logged here. */
+  private boolean isReplaced() {
+    return policies.get().closure() == Closure.REPLACED;
   }
 }

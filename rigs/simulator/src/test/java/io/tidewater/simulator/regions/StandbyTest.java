@@ -3,12 +3,18 @@ package io.tidewater.simulator.regions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.Selections;
+import io.tidewater.client.core.Caller;
+import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.batch.PartId;
 import io.tidewater.protocol.message.ControlRequest;
@@ -18,11 +24,17 @@ import io.tidewater.simulator.regions.Ledger.Kind;
 import io.tidewater.simulator.regions.Ledger.Name;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the seeded runs of two regions do not reach. */
 class StandbyTest {
@@ -120,6 +132,16 @@ class StandbyTest {
 
   @Test
   void aBatchEndsThoughItsShardFellBehindItsParts() {
+    checkBatchesEnd(/* isBackedUp= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "promoted-batch-awaits-ended-part", withExceptions = AssertionError.class)
+  void aBatchEndsThoughABackupBeganWhileItsShardWasBehind() {
+    checkBatchesEnd(/* isBackedUp= */ true);
+  }
+
+  private void checkBatchesEnd(boolean isBackedUp) {
     Region standby = standbyWith(24 << 20);
     var ledger = new Ledger();
     List<Name> finals =
@@ -140,12 +162,92 @@ class StandbyTest {
     primary.nodes().forEach(host -> host.program().withholdPagesOfFirstShard());
     var _ = new Workers(world, primary.clients().program(), ledger, /* isAtStandby= */ false);
     world.runFor(5_000);
+    if (isBackedUp) {
+      primary.call(core -> core.holdEnds(0, 1, 60_000, /* renews= */ false)).join();
+      primary.call(core -> core.holdEnds(0, 1, 0, /* renews= */ true)).join();
+      world.runFor(3_000);
+    }
     primary.nodes().forEach(Host::powerLoss);
     standby.promote();
     var _ = new Workers(world, standby.clients().program(), ledger, /* isAtStandby= */ true);
 
     await(() -> unfinishedIn(standby) == 0, standby);
     assertThat(ledger.standbyRuns()).containsAnyElementsOf(finals);
+  }
+
+  @Test
+  void aMovedJobIsInOneQueueThoughHalfOfItsShardFellBehind() {
+    Region standby = standbyWith(24 << 20);
+    enqueue(300, 0);
+    awaitCopy(standby);
+    assertThat(primary.map().shards()).hasSizeLessThan(8);
+
+    world.network().partition(primary.ids(), standby.ids());
+    moveAll(300, standby);
+    primary.addNode();
+    world.network().partition(primary.ids(), standby.ids());
+    await(() -> primary.map().shards().size() == 8, standby);
+    primary.nodes().forEach(host -> host.program().withholdPagesOfFirstShard());
+    world.network().heal();
+    await(() -> standby.map().shards().size() == 8, standby);
+    world.runFor(5_000);
+    primary.nodes().forEach(Host::powerLoss);
+    standby.promote();
+    await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
+
+    var listing = new Sweep(Operation.LIST_WAITING, Selections.all(), false);
+    List<Long> kept = new ArrayList<>();
+    for (String cursor = ""; cursor != null; ) {
+      String from = cursor;
+      JobPage page = standby.call(core -> core.sweep(listing, 1_000, from)).join();
+      page.jobs().forEach(view -> kept.add(Jobs.nameOf(view.job()).number()));
+      cursor = page.cursor();
+    }
+    assertThat(kept)
+        .containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 300).boxed().toList());
+  }
+
+  /** As an SQS redrive policy does. */
+  private void moveAll(int count, Region standby) {
+    ClientCore core = primary.clients().program().core();
+    List<CompletableFuture<Boolean>> moves =
+        lease(count, standby).stream()
+            .map(lease -> core.move(lease, "spent", Map.of(), null))
+            .toList();
+    await(() -> moves.stream().allMatch(move -> move.getNow(false)), standby);
+  }
+
+  @Test
+  void aClosedPrimaryConfirmsNoEndThatItsStandbyLacks() {
+    Region standby = standbyWith(24 << 20);
+    enqueue(10, 0);
+    List<LeaseToken> leases = lease(10, standby);
+    standby.promote();
+    await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
+    assertThat(standby.status().lostNothing()).isTrue();
+
+    assertThat(unfinishedIn(standby)).isEqualTo(10);
+
+    for (LeaseToken lease : leases) {
+      Outcome completion = Outcome.of(lease, Outcome.Action.COMPLETE);
+      assertThat(primary.call(core -> core.report(completion, Caller.PATIENT)))
+          .failsWithin(Duration.ZERO)
+          .withThrowableThat()
+          .withMessageContaining(Closure.REPLACED.reason());
+    }
+  }
+
+  private List<LeaseToken> lease(int count, Region standby) {
+    List<LeaseToken> leases = new ArrayList<>();
+    var demand = new Demand(Jobs.QUEUE, List.of(), count, 60_000);
+    var _ =
+        primary
+            .clients()
+            .program()
+            .core()
+            .subscribe(demand, lease -> leases.add(lease.delivery().lease()));
+    await(() -> leases.size() == count, standby);
+    return leases;
   }
 
   @Test
