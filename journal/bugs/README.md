@@ -16,6 +16,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A backup of a cluster at its quota dropped the ticks that it owed](backup-drops-owed-ticks.md)
 - [A backup dropped the ordered jobs of a shard that was salvaged meanwhile](backup-drops-salvaged-ordered-jobs.md)
 - [A backup could time out if thousands of ordered jobs completed meanwhile](backup-fails-when-ordered-jobs-finish.md)
+- [A backup could hold a chain's step and its follow-up](backup-forks-chain.md)
 - [A backup took a later job with the same ID for an ordered job's successor](backup-follows-reused-id.md)
 - [A backup forgot the ID of a dead letter that was deleted meanwhile](backup-forgets-deleted-letters-id.md)
 - [A backup under load left a hole in an order key's line](backup-leaves-gap-in-order-key.md)
