@@ -9,6 +9,9 @@ These need real machines, since one machine has neither their network's cost nor
 1. What do six servers of four cores carry for 3,000 producers and 3,750 workers, and what does the bare program carry there? Where does their CPU go?
 2. Once work is placed by each machine's room, are faults calm on 27 servers of two cores? The old and the new build run the eight-minute incident in turn, on the same machines.
 3. Do 48 servers of four cores then carry ten times the load, or what do they carry?
+4. That run was not checked off. Do 48 servers that are overloaded, and lose one of their number, lose a job? Fewer servers cannot answer for them.
+5. Does giving up roles, with its changed rules, help or harm when a zone of 27 servers is cut off? One build runs with and without it, in turn, three times each.
+6. How does the whole hour go on those 27 servers with this release?
 
 The [method](where-the-time-goes.md#method) is as before, and each figure is from one run. Each set of machines is another, and they differ more than the builds do.
 
