@@ -61,6 +61,9 @@ The client has its own small HTTP reader, as cURL is an optional extension, and 
 Debian and conda-forge have no static checker for either language: no Steep, Sorbet, PHPStan or Psalm. npm has Intelephense, which is a language server for editors under a licence of its own. The gem's public calls have RBS signatures, which `rbs validate` checks, and which a test enforces while it makes each call.
 PHP's declarations are enforced as it runs, under `strict_types`. Nothing checks the array types in its comments.
 
+TypeProf 0.21 comes with Ruby 3.1, and `--show-errors` was tried as a checker. It gave 152 distinct errors in the gem with the signatures, and 132 without.
+None of some 100 that we read was a fault: it cannot resolve `raise`, `**options` or an instance variable that no signature declares. A filter for those would leave a check that proves little, so it is not used.
+
 ## Runs
 
 [The figures](../docs/reference/performance.md#one-ruby-or-php-process) are from `rigs/acceptance/load`.
