@@ -86,7 +86,17 @@ The first holder then fetched the debtor's state, which replaced the only whole 
 | **Each replica keeps where its last 16 terms ended, and a leader tells a follower that needs its state** | Nothing waits. The follower commits that much of its log, and applies it before it fetches |
 
 Our first version of that left out the term of the commit index, which a new leader has not ended yet, and the seed still failed. With it, that seed and 1,000 fresh ones pass.
-The fault was shown and mended in the model. No test takes the real store through it. A holder that misses over 16 terms while the debt stands is not covered.
+The fault was shown and mended in the model. No test takes the real store through it.
+
+That left a holder that misses over 16 terms while the debt stands. It was a real loss: with 21 handovers, the written test ended with one copy on 8 seeds of 8, and that copy on the disk that may be lost.
+
+| Fix | Result |
+|---|---|
+| Keep every term's end while in debt | Not built. The list is in each state record, which must fit its segment, and nothing limits how long a debt stands |
+| Keep only the place of the last cut entry | Not built. One place is enough, but consensus cannot tell a cut entry from another, and a restart would have to work it out again from the index |
+| **Forget old ends only while the replica lacks nothing, or a majority of others has it all** | Nothing is cut otherwise, so the ends that matter are then the oldest. Past 64, the newer ones give way |
+
+A replica that is passed cut entries by a debtor could still need an end that gave way, by reading. That takes over 48 terms within the leader's log, and a disk that has already been lost.
 
 ## Planted mistakes
 

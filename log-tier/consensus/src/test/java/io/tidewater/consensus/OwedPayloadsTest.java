@@ -88,6 +88,15 @@ class OwedPayloadsTest {
   /** A restart forgets the commits that no later write has recorded. */
   @Seeds
   void aHolderThatWasLeftBehindKeepsItsCopies(long seed) {
+    checkCopiesOfHolderThatMisses(seed, 1);
+  }
+
+  @Seeds
+  void soDoesOneThatMissedManyTerms(long seed) {
+    checkCopiesOfHolderThatMisses(seed, 21);
+  }
+
+  private static void checkCopiesOfHolderThatMisses(long seed, int terms) {
     Cluster cluster = inDebt(seed, 3);
     cluster.machine(3, 1).paying = false;
     cluster.stopLoad();
@@ -96,8 +105,15 @@ class OwedPayloadsTest {
     cluster.host(2).powerLoss();
     cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(300));
     cluster.commit(1, 120, 200_000);
-    cluster.consensus(1).handOver();
-    cluster.await("node 3 leads", () -> cluster.leader(1) == 3, 5_000);
+    for (int term = 0; term < terms; term++) {
+      int next = term % 2 == 0 ? 3 : 1;
+      cluster.consensus(cluster.leader(1)).handOver();
+      cluster.await("the other leads", () -> cluster.leader(1) == next, 5_000);
+      if (term < terms - 1) {
+        // A node that has handed over shuns the lead for ten seconds.
+        cluster.world.runFor(11_000);
+      }
+    }
     cluster.commit(1, 120, 200_000);
     cluster.host(2).start();
     cluster.await("node 2 catches up", () -> cluster.machine(2, 1).catchUps > 0, 10_000);

@@ -288,6 +288,9 @@ public final class Replica implements Group {
       applier.wantCheckpoint(unreadableThrough);
     }
     lastBeat = beat;
+    if (!applier.lacksPayloads() || mayOwePayloads()) {
+      store.forgetOldTerms();
+    }
     recovery.noteIfCaughtUp();
     noteIfRejoined();
     recovery.endAcceptanceIfOver();

@@ -4,12 +4,13 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * The last entry that a replica knew to be committed in each of its latest terms. They outlast its
- * log, so that as a leader it can tell a follower that has been away which of its last entries were
+ * The last entry that a replica knew to be committed in each of some terms. They outlast its log,
+ * so that as a leader it can tell a follower that has been away which of its last entries were
  * committed. That follower may have the only copies of payloads that the leader owes.
  */
 public final class TermEnds {
-  private static final int TERMS_MAX = 16;
+  private static final int RECENT_TERMS = 16;
+  private static final int TERMS_MAX = 4 * RECENT_TERMS;
 
   private final TreeMap<Long, Long> indexByTerm = new TreeMap<>();
 
@@ -18,6 +19,14 @@ public final class TermEnds {
       indexByTerm.merge(committed.term(), committed.index(), Math::max);
     }
     if (indexByTerm.size() > TERMS_MAX) {
+      // No entry is cut while a holder is missed, so the ends that it will need are the oldest.
+      indexByTerm.remove(indexByTerm.lowerKey(indexByTerm.lastKey()));
+    }
+  }
+
+  /** No holder that is away has a payload of the applied entries that this replica needs. */
+  public void keepOnlyRecent(long applied) {
+    while (indexByTerm.size() > RECENT_TERMS && indexByTerm.firstEntry().getValue() <= applied) {
       indexByTerm.pollFirstEntry();
     }
   }

@@ -61,10 +61,15 @@ public final class GroupStore {
     return log;
   }
 
-  /** The last entry known to be committed in each recent term, that of the commit index too. */
+  /** The last entry known to be committed in each kept term, that of the commit index too. */
   public List<Position> termEnds() {
     noteCommitPosition();
     return termEnds.toList();
+  }
+
+  /** See {@link TermEnds#keepOnlyRecent}. */
+  public void forgetOldTerms() {
+    termEnds.keepOnlyRecent(applied);
   }
 
   private void noteCommitPosition() {

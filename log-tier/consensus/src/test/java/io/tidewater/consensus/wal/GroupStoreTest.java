@@ -47,6 +47,26 @@ class GroupStoreTest {
   }
 
   @Test
+  void theOldestTermEndsStayUntilTheyAreAppliedAndLetGo() {
+    for (int term = 6; term <= 1_000; term++) {
+      store.save(HardState.NEW.voting(term, 2));
+      store.append(entryOf(term));
+      store.commitThrough(store.log().last());
+    }
+    store.forgetOldTerms();
+    assertThat(store.termEnds())
+        .hasSize(64)
+        .startsWith(new Position(5, 3))
+        .endsWith(store.log().end());
+
+    while (store.applied() < store.commit()) {
+      store.markApplied(store.applied() + 1);
+    }
+    store.forgetOldTerms();
+    assertThat(store.termEnds()).hasSize(16).endsWith(store.log().end());
+  }
+
+  @Test
   void onlyDamageTakesACommittedEntry() {
     assertBreaks("what is committed is in the log", () -> store.commitThrough(4));
     assertBreaks("a committed entry is never replaced", () -> store.truncateAfter(1));
