@@ -2,7 +2,7 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.log.lead.Reporter;
+import io.tidewater.log.lead.outcomes.Reporter;
 import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Definitions;

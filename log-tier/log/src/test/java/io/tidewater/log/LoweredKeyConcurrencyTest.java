@@ -2,7 +2,7 @@ package io.tidewater.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.log.lead.Reporter;
+import io.tidewater.log.lead.outcomes.Reporter;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.OrderedId;

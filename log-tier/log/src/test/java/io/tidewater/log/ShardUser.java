@@ -3,7 +3,7 @@ package io.tidewater.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.copy.LogMessage;
-import io.tidewater.log.lead.Reporter;
+import io.tidewater.log.lead.outcomes.Reporter;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;

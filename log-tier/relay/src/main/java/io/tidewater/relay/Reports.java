@@ -1,7 +1,7 @@
 package io.tidewater.relay;
 
-import io.tidewater.log.lead.Reporter;
 import io.tidewater.log.lead.ShardLeader;
+import io.tidewater.log.lead.outcomes.Reporter;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.RelayMessage;

@@ -100,7 +100,7 @@ class ArchitectureTest {
   void aLeadersPartsAreHandedWhatTheyUse() {
     noClasses()
         .that()
-        .resideInAPackage("io.tidewater.log.lead")
+        .resideInAPackage("io.tidewater.log.lead..")
         .and()
         .haveNameNotMatching(".*\\.ShardLeader(\\$.*)?")
         .should()

@@ -10,11 +10,11 @@ import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 
 /** The clients' requests that a leader has yet to answer, so that each gets exactly one reply. */
-final class Calls {
+public final class Calls {
   private static final int SWEEP_AT_SIZE_MIN = 16;
 
   /** One request. */
-  final class Call {
+  public final class Call {
     private final Link client;
     private final long requestId;
     private Executor beforeAnswer = Runnable::run;
@@ -25,17 +25,17 @@ final class Calls {
       this.requestId = requestId;
     }
 
-    long id() {
+    public long id() {
       return requestId;
     }
 
     /** Has any reply but a refusal wait until the executor runs it. */
-    Call answeredThrough(Executor wait) {
+    public Call answeredThrough(Executor wait) {
       beforeAnswer = wait;
       return this;
     }
 
-    void reply(Reply reply) {
+    public void reply(Reply reply) {
       if (reply instanceof Refusal) {
         send(reply);
       } else {
@@ -50,7 +50,7 @@ final class Calls {
       }
     }
 
-    void redirect() {
+    public void redirect() {
       reply(redirects.apply(requestId));
     }
   }

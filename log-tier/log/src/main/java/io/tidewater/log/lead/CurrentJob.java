@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param newest null if that record cannot be found, as it is damaged
  */
-record CurrentJob(JobRef job, @Nullable JobRef newest) {
+public record CurrentJob(JobRef job, @Nullable JobRef newest) {
   /** {@code found} gives the applied records that were read along with the job. */
-  static CurrentJob of(Proposals proposals, JobRef job, LongFunction<@Nullable JobRef> found) {
+  public static CurrentJob of(
+      Proposals proposals, JobRef job, LongFunction<@Nullable JobRef> found) {
     Long version = job.version();
     if (version == null) {
       return new CurrentJob(job, job);
@@ -32,7 +33,7 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
   }
 
   /** For one of the records with an ID, which include its later payloads. */
-  static CurrentJob among(Proposals proposals, JobRef job, List<JobRef> sameId) {
+  public static CurrentJob among(Proposals proposals, JobRef job, List<JobRef> sameId) {
     return of(
         proposals,
         job,
@@ -40,22 +41,22 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
             sameId.stream().filter(record -> record.sequence() == version).findAny().orElse(null));
   }
 
-  int length() {
+  public int length() {
     return newest == null ? 0 : newest.length();
   }
 
-  long enqueuedAtMillis() {
+  public long enqueuedAtMillis() {
     Long ofStandIn = job.isStandIn() ? job.statusOrInitial().standInDueAtMillis() : null;
     return ofStandIn != null ? ofStandIn : (newest == null ? job : newest).enqueuedAtMillis();
   }
 
   /** What {@link #loadForRemoval} reads. */
-  int lengthForRemoval() {
+  public int lengthForRemoval() {
     return length() + (job.version() == null ? 0 : job.length());
   }
 
   /** Gives the newest versions by their jobs' numbers, but for damaged ones. */
-  static void load(
+  public static void load(
       Proposals proposals, StoreReads reads, List<CurrentJob> jobs, Consumer<Map<Long, Job>> done) {
     loadRecords(
         proposals,
@@ -65,7 +66,7 @@ record CurrentJob(JobRef job, @Nullable JobRef newest) {
   }
 
   /** Likewise, but a job's own record gives its ID if nothing can mend the newest. */
-  static void loadForRemoval(
+  public static void loadForRemoval(
       Proposals proposals,
       StoreReads reads,
       List<CurrentJob> jobs,

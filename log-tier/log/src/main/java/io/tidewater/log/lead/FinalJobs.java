@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * counts and the first block of parts. Each further block is the status of a record of its own,
  * with the job's ID.
  */
-record FinalJobs(Proposals proposals, Clock clock) {
+public record FinalJobs(Proposals proposals, Clock clock) {
   /** Makes a job that is about to be added a final one, if it has parts. */
-  Job withBatch(Job job, @Nullable Awaits awaits) {
+  public Job withBatch(Job job, @Nullable Awaits awaits) {
     if (awaits == null) {
       return job;
     }
@@ -34,7 +34,7 @@ record FinalJobs(Proposals proposals, Clock clock) {
   }
 
   /** Follows the addition of any new job, and commits with it. */
-  void begin(Job added) {
+  public void begin(Job added) {
     if (added.batch() != null) {
       proposals.setFacts(
           added(added), BatchFacts.NONE.with(BatchState.of(added.batch()), List.of()));
@@ -52,7 +52,7 @@ record FinalJobs(Proposals proposals, Clock clock) {
   }
 
   /** Adds a job that has a past. Its blocks go first, as they may fill several entries. */
-  void restore(Job job, JobState state, @Nullable BatchFacts sent) {
+  public void restore(Job job, JobState state, @Nullable BatchFacts sent) {
     BatchFacts facts = Objects.requireNonNullElse(sent, BatchFacts.NONE);
     BatchState batch =
         facts.state() != null || job.batch() == null ? facts.state() : BatchState.of(job.batch());
@@ -78,7 +78,7 @@ record FinalJobs(Proposals proposals, Clock clock) {
   }
 
   /** For facts that are this shard's own. */
-  void restoreWith(Job job, JobState state, BatchFacts facts) {
+  public void restoreWith(Job job, JobState state, BatchFacts facts) {
     proposals.restore(job, state);
     if (!facts.equals(BatchFacts.NONE)) {
       proposals.setFacts(added(job), facts);

@@ -142,7 +142,7 @@ public final class HashRange {
   }
 
   /** The logged range is not enough, as the map may have given its upper part to another shard. */
-  boolean serves(long hash) {
+  public boolean serves(long hash) {
     return hash <= servedThrough && proposals.owns(hash);
   }
 

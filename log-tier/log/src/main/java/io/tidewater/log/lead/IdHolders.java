@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Says which record holds an ID, and keeps that right as jobs come and go. Each list is all that
  * {@link Proposals#withId} gives for one ID.
  */
-final class IdHolders {
+public final class IdHolders {
   private final Proposals proposals;
   private final Transitions transitions;
   private final Removals removals;
@@ -53,7 +53,7 @@ final class IdHolders {
   }
 
   /** The record that keeps the ID from being used again, if there is one. */
-  @Nullable JobRef among(List<JobRef> sameId) {
+  public @Nullable JobRef among(List<JobRef> sameId) {
     JobRef holder = null;
     for (JobRef job : sameId) {
       if (heldUntilMillis(job, sameId) > clock.wallMillis()
@@ -86,14 +86,14 @@ final class IdHolders {
   }
 
   /** The label that tells of the deletion may be overwritten or dropped. */
-  void forgetIfOfDeletedQueue(JobRef record) {
+  public void forgetIfOfDeletedQueue(JobRef record) {
     if (policies.get().isOfDeletedQueue(record)) {
       transitions.apply(record, record.isDead() ? new Follow(Sequel.ID_FREED) : new Discard());
     }
   }
 
   /** Tells the ID's dead letters that it has passed on, so that none holds it again. */
-  void followLetters(List<JobRef> sameId, Sequel sequel) {
+  public void followLetters(List<JobRef> sameId, Sequel sequel) {
     for (JobRef job : sameId) {
       if (job.isDead()) {
         transitions.follow(job, sequel);
@@ -102,7 +102,7 @@ final class IdHolders {
   }
 
   /** For when a new job takes the ID. One that has expired would hold it if the clock went back. */
-  void forgetStandIns(List<JobRef> sameId) {
+  public void forgetStandIns(List<JobRef> sameId) {
     for (JobRef job : sameId) {
       if (job.isStandIn()) {
         transitions.discard(job);
@@ -111,12 +111,12 @@ final class IdHolders {
   }
 
   /** Whether another record, of any type, may hold the job's ID once it is cancelled. */
-  boolean mayShareId(JobRef job) {
+  public boolean mayShareId(JobRef job) {
     return policies.get().remembersAnyOf(job.name().queue());
   }
 
   /** Whether a cancellation leaves an epitaph, which takes the job's record. */
-  boolean keepsFinished(JobRef job) {
+  public boolean keepsFinished(JobRef job) {
     return policies.get().keepsFinished(job.name()) || transitions.mayFollowRecord(job);
   }
 
@@ -125,7 +125,7 @@ final class IdHolders {
     remove(job, id, record, sameId, false);
   }
 
-  void purge(JobRef job, String id, @Nullable Job record, List<JobRef> sameId) {
+  public void purge(JobRef job, String id, @Nullable Job record, List<JobRef> sameId) {
     remove(job, id, record, sameId, isFifoMessageInFlight(job));
     dropUncountedLease(job);
   }
@@ -142,7 +142,7 @@ final class IdHolders {
   }
 
   /** For a job whose ID no other record holds. It leaves no epitaph. */
-  void purge(JobRef job) {
+  public void purge(JobRef job) {
     transitions.apply(job, cancellationOf(job, 0, isFifoMessageInFlight(job)));
     removals.note(job);
     dropUncountedLease(job);
@@ -168,11 +168,11 @@ final class IdHolders {
   }
 
   /** Only its record has the ID, which may still be held, or have an earlier job's epitaph. */
-  boolean deletionNeedsId(JobRef dead) {
+  public boolean deletionNeedsId(JobRef dead) {
     return rememberedUntilMillis(dead) > clock.wallMillis() || transitions.mayFollowRecord(dead);
   }
 
-  void delete(JobRef dead, Job record, List<JobRef> sameId) {
+  public void delete(JobRef dead, Job record, List<JobRef> sameId) {
     long heldUntil = heldUntilMillis(dead, sameId);
     boolean isOutlasted =
         sameId.stream()
@@ -184,11 +184,11 @@ final class IdHolders {
   }
 
   /** For a dead letter that holds no ID. */
-  void delete(JobRef dead) {
+  public void delete(JobRef dead) {
     transitions.apply(dead, new Delete(0));
   }
 
-  void redrive(JobRef dead, Job payload, List<JobRef> sameId) {
+  public void redrive(JobRef dead, Job payload, List<JobRef> sameId) {
     transitions.apply(dead, new Redrive(payload));
     followLetters(sameId, Sequel.ANOTHER_JOB);
     forgetStandIns(sameId);

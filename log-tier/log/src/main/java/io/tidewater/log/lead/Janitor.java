@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Walks a shard's jobs in the background and removes, or mends, those that waste space. */
-final class Janitor {
+public final class Janitor {
   private static final int JOBS_PER_STEP = 4_096;
   private static final long REST_MILLIS = 500;
 
@@ -24,7 +24,7 @@ final class Janitor {
   private boolean busy;
 
   /** One that {@code stopsAtCleanStep} keeps to the oldest jobs, where waste gathers first. */
-  Janitor(
+  public Janitor(
       ShardStore store,
       Proposals proposals,
       Sequences.Kind kind,
@@ -40,7 +40,7 @@ final class Janitor {
   }
 
   /** Takes the next step if one is due, and runs the action if that step ends a whole walk. */
-  void tick(Runnable walked) {
+  public void tick(Runnable walked) {
     if (busy || store.nowMillis() < nextStepMillis) {
       return;
     }

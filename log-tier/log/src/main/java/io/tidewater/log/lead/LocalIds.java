@@ -8,16 +8,16 @@ import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 
 /** Makes IDs that fall on this shard, and are too random for any job to have them. */
-record LocalIds(HashRange hashRange, RandomGenerator random) {
+public record LocalIds(HashRange hashRange, RandomGenerator random) {
   /** For the copy of a job, which stays on the original's shard through any split. */
-  String newIn(String queue, Job original) {
+  public String newIn(String queue, Job original) {
     String key = OrderedId.keyOf(original.id());
     return key != null
         ? OrderedId.whole(key, newIn(queue))
         : MadeId.ofCopy(JobKey.hashOf(original.id()), random, hashRange::serves);
   }
 
-  String newIn(String queue) {
+  public String newIn(String queue) {
     HexFormat hex = HexFormat.of();
     String prefix = queue + ":" + hex.toHexDigits(random.nextLong());
     String id;

@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.lead.order.KeyTurns;
 import io.tidewater.log.life.JobState;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.ShardStore;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up and cancels jobs by ID. */
-final class Lookups {
+public final class Lookups {
   private static final String DAMAGED =
       "damaged: the only copy of its payload and headers cannot be read, so it can only be removed";
 
@@ -314,17 +315,17 @@ final class Lookups {
    * A damaged job sends the client round again, by when a peer has probably mended it. With no peer
    * it is shown as the index describes it, under {@code knownId}.
    */
-  void replyWithJobs(Call call, List<CurrentJob> jobs, String knownId, byte[] cursor) {
+  public void replyWithJobs(Call call, List<CurrentJob> jobs, String knownId, byte[] cursor) {
     view(call, jobs, knownId, false, views -> reply(call, views, cursor));
   }
 
-  void reply(Call call, List<JobView> views, byte[] cursor) {
+  public void reply(Call call, List<JobView> views, byte[] cursor) {
     proposals.afterCommit(
         () -> call.reply(new ShardReply.Page(call.id(), views.size(), views, cursor)));
   }
 
   /** With {@code exports}, the jobs are to be restored elsewhere. */
-  void view(
+  public void view(
       Call call,
       List<CurrentJob> jobs,
       String knownId,

@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.lead.limits.LeaseCounts;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Changes.Ticked;

@@ -12,24 +12,24 @@ import org.jspecify.annotations.Nullable;
  * Callers choose the numbers of their senders and calls. A shard records each under a digest that
  * includes its owner, so that no token can choose a number that changes another's record.
  */
-final class OwnedNumbers {
+public final class OwnedNumbers {
   private static final int CACHED = 64;
 
   /**
    * Where a number's records may be. Those from before cluster format 6, and of callers with no
    * token, are under the plain number, which is therefore read too.
    */
-  record Keys(long plain, long owned) {
-    <T> @Nullable T find(LongFunction<@Nullable T> read) {
+  public record Keys(long plain, long owned) {
+    public <T> @Nullable T find(LongFunction<@Nullable T> read) {
       T found = read.apply(owned);
       return found != null || plain == owned ? found : read.apply(plain);
     }
 
-    boolean any(LongPredicate test) {
+    public boolean any(LongPredicate test) {
       return test.test(owned) || (plain != owned && test.test(plain));
     }
 
-    LongStream all() {
+    public LongStream all() {
       return plain == owned ? LongStream.of(plain) : LongStream.of(owned, plain);
     }
   }
@@ -38,7 +38,7 @@ final class OwnedNumbers {
 
   private final @Nullable Digested[] recent = new Digested[CACHED];
 
-  Keys keysOf(@Nullable Long owner, long number) {
+  public Keys keysOf(@Nullable Long owner, long number) {
     if (owner == null) {
       return new Keys(number, number);
     }

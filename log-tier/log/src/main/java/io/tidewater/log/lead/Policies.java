@@ -76,7 +76,7 @@ public final class Policies {
   }
 
   /** See {@link ClosedForRestore#backupOf}. */
-  @Nullable String closedFor() {
+  public @Nullable String closedFor() {
     return closedFor;
   }
 
@@ -84,7 +84,7 @@ public final class Policies {
     return closure != null;
   }
 
-  @Nullable Closure closure() {
+  public @Nullable Closure closure() {
     return closure;
   }
 
@@ -108,7 +108,7 @@ public final class Policies {
   }
 
   /** What the queue itself sets for all of its types. */
-  Policy defaultOf(String queue) {
+  public Policy defaultOf(String queue) {
     return SqsLabels.policyOf(queue, topology.map());
   }
 
@@ -118,54 +118,54 @@ public final class Policies {
         < SqsLabels.number(defaultOf(record.name().queue()), SqsLabels.LAST_DELETED);
   }
 
-  @Nullable String objectionTo(NewJob job) {
+  public @Nullable String objectionTo(NewJob job) {
     return job.sqs() == null ? null : job.sqs().objectionOf(job.queue(), defaultOf(job.queue()));
   }
 
-  long delayMillis(NewJob job) {
+  public long delayMillis(NewJob job) {
     return job.sqs() != null && job.sqs().takesQueuesDelay()
         ? SqsLabels.delayMillis(defaultOf(job.queue()))
         : job.delayMillis();
   }
 
   /** In milliseconds, of every FIFO queue that has been created. */
-  Map<String, Long> fifoDelays() {
+  public Map<String, Long> fifoDelays() {
     return fifoDelays;
   }
 
-  boolean isLimited(TypeName name) {
+  public boolean isLimited(TypeName name) {
     return topology.hasConcurrencyLimit(name.queue(), name.type());
   }
 
   /** Whether a concurrency counts the job: that of its type, or of its tenant. */
-  boolean isLimited(JobRef job) {
+  public boolean isLimited(JobRef job) {
     return isLimited(job.name()) || tenantWithConcurrency(job) != null;
   }
 
   /** Whether that may be so for some job of the type. */
-  boolean mayBeLimited(TypeName name) {
+  public boolean mayBeLimited(TypeName name) {
     return isLimited(name) || !topology.limitedTenants().withConcurrency(name.queue()).isEmpty();
   }
 
   /** The job's tenant, if that has a concurrency. */
-  @Nullable String tenantWithConcurrency(JobRef job) {
+  public @Nullable String tenantWithConcurrency(JobRef job) {
     String queue = job.name().queue();
     String tenant = topology.limitedTenants().nameOf(queue, job.tenant());
     return topology.limitedTenants().policyOf(queue, tenant).concurrency() == null ? null : tenant;
   }
 
-  boolean hasSlowRate(JobRef job) {
+  public boolean hasSlowRate(JobRef job) {
     return topology.limitsOf(topology.limitedTenants().laneOf(job.name(), job.tenant())).stream()
         .anyMatch(limit -> SlowStart.isNeededFor(topology.limitOf(job.name().queue(), limit)));
   }
 
-  long rememberMillis(TypeName name) {
+  public long rememberMillis(TypeName name) {
     return queuesThatRemember.isEmpty()
         ? 0
         : topology.policyOf(name.queue(), name.type()).rememberMillis();
   }
 
-  boolean keepsFinished(TypeName name) {
+  public boolean keepsFinished(TypeName name) {
     return keepsAnyFinishedOf(name.queue())
         && topology.policyOf(name.queue(), name.type()).keepFinishedMillis() > 0;
   }
@@ -179,30 +179,30 @@ public final class Policies {
   }
 
   /** Those that policies set, under the policies' names. */
-  Map<TypeName, Long> expiries() {
+  public Map<TypeName, Long> expiries() {
     return expiries;
   }
 
-  long expiresInMillis(TypeName name) {
+  public long expiresInMillis(TypeName name) {
     return expiries.isEmpty() ? 0 : topology.policyOf(name.queue(), name.type()).expiresInMillis();
   }
 
   /** Those that policies set, by {@link Line#queue}. */
-  Map<Long, Integer> keyConcurrencies() {
+  public Map<Long, Integer> keyConcurrencies() {
     return keyConcurrencies;
   }
 
-  int keyConcurrency(Line line) {
+  public int keyConcurrency(Line line) {
     return keyConcurrencies.isEmpty() ? 1 : keyConcurrencies.getOrDefault(line.queue(), 1);
   }
 
   /** Those that policies set, under the policies' names. */
-  Map<TypeName, Long> deadLetterKeeps() {
+  public Map<TypeName, Long> deadLetterKeeps() {
     return deadLetterKeeps;
   }
 
   /** 0 for ever. */
-  long keepDeadMillis(TypeName name) {
+  public long keepDeadMillis(TypeName name) {
     Long millis =
         deadLetterKeeps.isEmpty()
             ? null
@@ -210,11 +210,11 @@ public final class Policies {
     return millis == null ? 0 : millis;
   }
 
-  long quotaBytes(String queue) {
+  public long quotaBytes(String queue) {
     return quotas.isEmpty() ? 0 : quotas.getOrDefault(queue, 0L);
   }
 
-  List<String> queuesWithQuota() {
+  public List<String> queuesWithQuota() {
     return queuesWithQuota;
   }
 }

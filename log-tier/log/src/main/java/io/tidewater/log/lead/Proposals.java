@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
+import io.tidewater.log.lead.order.Fronts;
 import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.Blocked;
 import io.tidewater.log.life.JobState.LaterPayload;
@@ -86,7 +87,7 @@ public final class Proposals {
   private record Added(Name name, long sequence, Job job, int length) {}
 
   /** Hears of each decision about a job as it is made. */
-  interface Watcher {
+  public interface Watcher {
     /** For a job that has no status, or only its due time. */
     void added(long sequence, Job job);
 
@@ -186,7 +187,7 @@ public final class Proposals {
   }
 
   /** Adds a new job. Changes that follow, up to the next job or status, commit with it. */
-  void add(Job job) {
+  public void add(Job job) {
     sealIfFull();
     addToChange(job, firstStateOf(job));
   }
@@ -200,7 +201,7 @@ public final class Proposals {
   }
 
   /** What follows commits as one, up to the next call of this, {@link #add} or {@link #restore}. */
-  void beginChangeOf(JobRef job) {
+  public void beginChangeOf(JobRef job) {
     JobRef current = current(job);
     Invariant.check(
         current != null && Objects.equals(current.status(), job.status()),
@@ -252,7 +253,7 @@ public final class Proposals {
     }
   }
 
-  long lastOrderSequence() {
+  public long lastOrderSequence() {
     return lastOrderSequence;
   }
 
@@ -270,7 +271,7 @@ public final class Proposals {
   }
 
   /** For the job that was added last, with which this commits. */
-  void countExpiryFrom(ScopedId id, long millis) {
+  public void countExpiryFrom(ScopedId id, long millis) {
     JobRef job = Objects.requireNonNull(addedWithId(id.queue(), id.id()));
     if (job.state() instanceof Waiting first && millis < first.fellDueAtMillis()) {
       setState(job, first.with(first.payload().expiringFrom(millis)));
@@ -308,7 +309,7 @@ public final class Proposals {
   }
 
   /** Uses up a number that no job will have. It commits with the change before it. */
-  long skipSequence() {
+  public long skipSequence() {
     Proposal proposal = open();
     proposal.jobs.add(null);
     proposal.skippedBelow = nextSequence + 1;
@@ -322,7 +323,7 @@ public final class Proposals {
   }
 
   /** An export that went on to every follow-up would never end while chains run. */
-  void addFollowUp(JobRef step, Job job, boolean isForBackup) {
+  public void addFollowUp(JobRef step, Job job, boolean isForBackup) {
     addToChange(job, firstStateOf(job));
     if (isForBackup) {
       noteSuccessorOf(step);
@@ -341,7 +342,7 @@ public final class Proposals {
   /**
    * A number below which lies every job that carries on for one numbered {@code from} or higher.
    */
-  long successorsBelow(long from) {
+  public long successorsBelow(long from) {
     return from < succeededBelow ? successorsBelow : 0;
   }
 
@@ -352,7 +353,7 @@ public final class Proposals {
   }
 
   /** Adds a job that has a past. */
-  void restore(Job job, JobState state) {
+  public void restore(Job job, JobState state) {
     sealIfFull();
     boolean isAsNew = job.batch() == null && state.equals(Waiting.of(job));
     addToChange(job.asVersion(null), isAsNew ? firstStateOf(job) : state);
@@ -396,7 +397,7 @@ public final class Proposals {
   }
 
   /** Brings a state that an earlier release stored into today's form. */
-  void storeAgain(JobRef job) {
+  public void storeAgain(JobRef job) {
     beginChangeOf(job);
     setState(job, job.state());
   }
@@ -460,7 +461,7 @@ public final class Proposals {
     open().statusBytes += record.heapBytes();
   }
 
-  void restoreFinished(JobView finished) {
+  public void restoreFinished(JobView finished) {
     sealIfFull();
     keep(finished, 0);
     useOrderSequence(Objects.requireNonNullElse(finished.job().sequence(), 0L));
@@ -472,29 +473,29 @@ public final class Proposals {
   }
 
   /** The number of the next such record. */
-  long nextFinished() {
+  public long nextFinished() {
     return nextFinished;
   }
 
   /** Makes room for the marks of an answer that goes with no change. */
-  void beginAnswer(EnqueueResult answer) {
+  public void beginAnswer(EnqueueResult answer) {
     sealIfFull();
     open().statusBytes += 2 * (SMALL_CHANGE_BYTES + ANSWERS.encode(answer).length);
   }
 
-  void mark(Changes.Mark mark) {
+  public void mark(Changes.Mark mark) {
     open().marks.add(mark);
     notes.apply(mark, clock.monotonicMillis());
   }
 
   /** It commits with the change before it. */
-  void note(Note note) {
+  public void note(Note note) {
     open().notes.add(note);
     open().statusBytes += SMALL_CHANGE_BYTES;
     notes.apply(note, clock.monotonicMillis());
   }
 
-  void setFence(Fence fence) {
+  public void setFence(Fence fence) {
     Proposal proposal = open();
     Fence merged = fence;
     for (var each = proposal.fences.iterator(); each.hasNext(); ) {
@@ -515,7 +516,7 @@ public final class Proposals {
     return Math.min(fence.bytesMax(), entryBytes / 4) + SlowStart.BYTES_MAX * fence.starts().size();
   }
 
-  void setRange(Changes.Range newRange) {
+  public void setRange(Changes.Range newRange) {
 
     open().range = newRange;
     range = newRange;
@@ -545,12 +546,12 @@ public final class Proposals {
   }
 
   /** Runs once all decisions so far are applied, and a majority has followed this leader since. */
-  void afterCommit(Runnable action) {
+  public void afterCommit(Runnable action) {
     open().afterCommit.add(action);
   }
 
   /** An applied job as the decisions so far leave it; null if they finish it. */
-  @Nullable JobRef current(@Nullable JobRef applied) {
+  public @Nullable JobRef current(@Nullable JobRef applied) {
     if (applied == null || finishing.contains(applied.sequence())) {
       return null;
     }
@@ -558,17 +559,17 @@ public final class Proposals {
     return newer != null ? newer : applied;
   }
 
-  boolean isChanging(long sequence) {
+  public boolean isChanging(long sequence) {
     return finishing.contains(sequence) || changed.containsKey(sequence);
   }
 
   /** What a search by ID must give, if {@link #withId} is to have the latest dead letters. */
-  Namesakes.Wanted latestLetters() {
+  public Namesakes.Wanted latestLetters() {
     return Namesakes.Wanted.latest(this::isChanging);
   }
 
   /** The latest job or stand-in with this ID that is not yet applied, as decisions leave it. */
-  @Nullable JobRef addedWithId(String queue, String id) {
+  public @Nullable JobRef addedWithId(String queue, String id) {
     Added added = addedById.get(new Name(queue, id));
     if (added == null) {
       return null;
@@ -579,7 +580,7 @@ public final class Proposals {
   }
 
   /** The records with an ID as the decisions so far leave them, given those that are applied. */
-  List<JobRef> withId(ScopedId id, List<JobRef> applied) {
+  public List<JobRef> withId(ScopedId id, List<JobRef> applied) {
     JobRef added = addedWithId(id.queue(), id.id());
     return added == null && applied.isEmpty()
         ? List.of()
@@ -589,7 +590,7 @@ public final class Proposals {
   }
 
   /** The record of a job's newest payload, if that is not yet applied. */
-  @Nullable JobRef unappliedVersion(long sequence) {
+  public @Nullable JobRef unappliedVersion(long sequence) {
     JobRef record = changed.get(sequence);
     return record != null && record.isLaterPayload() ? record : null;
   }
@@ -611,31 +612,31 @@ public final class Proposals {
   }
 
   /** It changes whenever a dead letter changes or goes, and differs from one leader to the next. */
-  long lettersVersion() {
+  public long lettersVersion() {
     return lettersVersion;
   }
 
-  long nextSequence() {
+  public long nextSequence() {
     return nextSequence;
   }
 
-  RecentOutcomes recentOutcomes() {
+  public RecentOutcomes recentOutcomes() {
     return notes.outcomes();
   }
 
-  SenderMarks marks() {
+  public SenderMarks marks() {
     return notes.marks();
   }
 
-  ShardTables notes() {
+  public ShardTables notes() {
     return notes;
   }
 
-  Changes.@Nullable Range range() {
+  public Changes.@Nullable Range range() {
     return range;
   }
 
-  boolean owns(long hash) {
+  public boolean owns(long hash) {
     return range != null && range.contains(hash);
   }
 
@@ -643,16 +644,16 @@ public final class Proposals {
     return unapplied().isEmpty();
   }
 
-  boolean hasRoomForJobs() {
+  public boolean hasRoomForJobs() {
     return unsent.isEmpty() && !isFull() && group.canPropose() && !group.isCongested();
   }
 
   /** Errors count against the quota only once they are applied, so few may be on their way. */
-  long roomForErrorChars() {
+  public long roomForErrorChars() {
     return 4L * entryBytes - errorChars;
   }
 
-  void flushIfFull() {
+  public void flushIfFull() {
     if (isFull() || !unsent.isEmpty()) {
       flush();
     }
@@ -676,13 +677,13 @@ public final class Proposals {
    * Has the entry wait for some jobs' IDs to be read, but not for long. Returns whether this is a
    * beat.
    */
-  boolean awaitLookUp() {
+  public boolean awaitLookUp() {
     lookUpEndsAtNanos = clock.monotonicNanos() + background.beatNanos() / 2;
     return !background.isGathering();
   }
 
   /** Those jobs have been decided. If they came on a beat, they do not wait for another. */
-  void lookedUp(boolean cameOnBeat) {
+  public void lookedUp(boolean cameOnBeat) {
     lookUpEndsAtNanos = clock.monotonicNanos();
     if (open != null) {
       open.metBeat |= cameOnBeat;

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  *
  * <p>Notes keep them for the next leader. They are forgotten in rounds.
  */
-final class Removals {
+public final class Removals {
 
   private final Proposals proposals;
 
@@ -67,7 +67,7 @@ final class Removals {
   }
 
   /** Holds back the call's answer if it is about such an ID. */
-  void guard(Call call, long hash) {
+  public void guard(Call call, long hash) {
     inherit();
     if (!roundsByHash.isEmpty() && roundsByHash.containsKey(bitsOf(hash))) {
       call.answeredThrough(relay.get()::afterDrops);

@@ -6,9 +6,9 @@ import io.tidewater.protocol.Clock;
  * Cluster time as a leader gives it to jobs. Where that would go back a little, after a clock's
  * step or under a new leader, this stands still, so that no new job falls within an earlier purge.
  */
-final class ShardClock implements Clock {
+public final class ShardClock implements Clock {
   /** Two nodes that each agree with cluster time may differ by this much. */
-  static final long SKEW_MILLIS_MAX = 500;
+  public static final long SKEW_MILLIS_MAX = 500;
 
   private final Clock cluster;
   private long latestMillis;
@@ -18,7 +18,7 @@ final class ShardClock implements Clock {
     this.cluster = cluster;
   }
 
-  void startFrom(long passedMillis) {
+  public void startFrom(long passedMillis) {
     latestMillis = passedMillis;
     inheritJobs();
   }
@@ -29,7 +29,7 @@ final class ShardClock implements Clock {
   }
 
   /** A time far ahead is from a clock that was wrong, and no bound would cover its job. */
-  long believable(long jobMillis) {
+  public long believable(long jobMillis) {
     return jobMillis > wallMillis() + 2 * SKEW_MILLIS_MAX ? inheritedAtMillis : jobMillis;
   }
 

@@ -1,5 +1,7 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.lead.limits.FormatFourSlots;
+import io.tidewater.log.lead.stats.Counters;
 import io.tidewater.log.life.Decision;
 import io.tidewater.log.life.Decision.Become;
 import io.tidewater.log.life.Decision.Count;
@@ -46,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks {@link Lifecycle} what an event does to a job, and proposes that. Nothing else changes one.
  */
-final class Transitions {
+public final class Transitions {
   private final Proposals proposals;
   private final FinishedJobs finished;
   private final Supplier<Policies> policies;
@@ -74,21 +76,21 @@ final class Transitions {
     finalJobs = new FinalJobs(proposals, clock);
   }
 
-  Policies policies() {
+  public Policies policies() {
     return policies.get();
   }
 
-  FinalJobs finalJobs() {
+  public FinalJobs finalJobs() {
     return finalJobs;
   }
 
   /** Changes nothing. The job must be as the decisions so far leave it. */
-  Decision decide(JobRef job, JobEvent event) {
+  public Decision decide(JobRef job, JobEvent event) {
     return Lifecycle.decide(job.state(), event, policies.get().of(job), clock.wallMillis());
   }
 
   /** Decides and proposes an event that leaves no stand-in. False if it is refused, or too late. */
-  boolean apply(JobRef found, JobEvent event) {
+  public boolean apply(JobRef found, JobEvent event) {
     JobRef job = proposals.current(found);
     if (job == null) {
       return false;
@@ -111,7 +113,7 @@ final class Transitions {
   }
 
   /** Whether a look-up could take an earlier job's record for this one's, once it has gone. */
-  boolean mayFollowRecord(JobRef job) {
+  public boolean mayFollowRecord(JobRef job) {
     String queue = job.name().queue();
     return (finished.mayKeepAnyOf(queue) || proposals.keepsAnyOf(queue))
         && job.state() instanceof Whole
@@ -162,12 +164,12 @@ final class Transitions {
   }
 
   /** That is how the run ends of a job that was removed at cluster format 4. */
-  void runEndedWithoutJob(LeaseToken lease) {
+  public void runEndedWithoutJob(LeaseToken lease) {
     formatFourSlots.free(lease.leaseId());
   }
 
   /** For a decision that leaves no stand-in. */
-  void propose(JobRef job, Decision decision) {
+  public void propose(JobRef job, Decision decision) {
     Invariant.check(!decision.leavesStandIn(), "a stand-in is proposed with its ID", job);
 
     propose(job, decision, null);
@@ -183,11 +185,11 @@ final class Transitions {
   }
 
   /** For a completion. */
-  void propose(CurrentJob job, Job payload, Decision decision) {
+  public void propose(CurrentJob job, Job payload, Decision decision) {
     propose(job, payload, decision, job.job().facts());
   }
 
-  void propose(CurrentJob job, Job payload, Decision decision, BatchFacts facts) {
+  public void propose(CurrentJob job, Job payload, Decision decision, BatchFacts facts) {
     boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), payload.id());
     propose(
         job.job(),
@@ -221,7 +223,7 @@ final class Transitions {
   }
 
   /** Follows the proposal of a decision, and keeps its epitaph if it has one. */
-  void keepEpitaph(
+  public void keepEpitaph(
       JobRef job, Job record, Decision decision, @Nullable LastRun run, byte @Nullable [] result) {
     Decision.Epitaph end = decision.epitaph();
     if (end != null) {

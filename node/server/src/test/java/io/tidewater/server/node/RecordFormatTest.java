@@ -50,7 +50,7 @@ class RecordFormatTest {
           "control.ControlMessage$State",
           "control.Identity",
           "control.MapCache$Saved",
-          "log.lead.Sweeps$Cursor",
+          "log.lead.bulk.Sweeps$Cursor",
           "log.mirror.Delta",
           "log.store.entry.Changes",
           "log.store.entry.Finished$Details",
