@@ -12,9 +12,22 @@
 
 **More turns.** A second slow token could hold the one spare turn, and with no file a body of over 3 MiB waited for another such body. There is now a turn for each 256 MB of heap, from 2 to 64, and for such bodies one for each 400 MB, up to 4.
 
-**What is left.** Bounded memory allows only so many turns, so more slow tokens than that still hold up large requests. With under 400 MB of heap and no temporary file, one token's huge body still holds up another's.
+**Turns for every token.** Bounded memory allows only so many turns, so more slow tokens than that still held up large requests. Past the turns in memory, each token now has one in the temporary file, which no other can take.
+
+- A native frame is read into the file, and takes memory only for the moment in which it is decoded. If a write fails, the frame has lost nothing and waits for memory.
+- An HTTP body goes to the file at once when every spare turn is taken. Bodies and replies may each pass the file's 256 MiB by one for each token.
+- Reading turned up a hole that one token could use: on the native port, two connections that read slowly held a small node's eight turns for look-ups, cancels and listings. Those replies are already encoded when they prove slow, so they have spare turns and no file (`LargeReplies`).
+  A holder that leaves its reply unread for 100 ms while another token waits is closed. Its token then gets no spare turn for a minute, so slow ones do not evict each other for ever. Each slow token can thus cost the others 100 ms of one turn a minute.
+
+The file can now pass its limit by 36 MiB a token. None of this was tried on real processes.
+
+**What is left.** Where the temporary directory is full or cannot be written, more slow tokens than turns still hold up large requests. With under 400 MB of heap as well, one token's huge body holds up another's.
+Closing slow senders would end that, but honest ones would then fail for lack of memory in an overload, which an enqueue must never do. The data directory's room is promised to jobs.
+
+Two more are suspected, by reading. Slow readers hold the budget of clients that a node carries to another member (`ClientProxy`). And an unread HTTP reply to a change holds its size of the memory for that kind of request (`ReplyWriter`).
 
 **Tests.** `ReadGateTest.oneTokensSlowFramesLeaveAnotherItsTurns`; `HttpServerTest.withNoTemporaryFileTheyHoldUpNoOtherTokensRequest` and `withNoTemporaryFileItGetsNoOtherTokenRefused`.
-`ReadGateTest.soDoTwoTokens` and `HttpServerTest.norOneOfOverThreeMebibytes` have the further turns. `ReadGateTest.soDoMoreTokensThanThereAreSpareTurns` is expected to fail.
+`ReadGateTest.soDoTwoTokens` and `HttpServerTest.norOneOfOverThreeMebibytes` have the further turns. `ReadGateTest.soDoMoreTokensThanThereAreSpareTurns`, `HttpServerTest.norWithTheFileFullAndEverySpareTurnTakenByOtherTokens` and `norDoAnyNumberOfTokensThatFillTheFileToo`, and `ClientLinkTest.slowReadersOfManyTokensKeepNoOtherFromALargeReply` have any number.
+`ReadGateTest.withNoTemporaryFileSlowTokensHoldUpNoOtherEither` is expected to fail.
 
 **The second of those hung now and then.** CI showed it. Its set-up waited for the first body to count 3.5 MiB. But a body's array grows to twice what has arrived, and counts no further past 3 MiB, so the last figure depends on the sizes of the socket's reads. Of 16 sizes of the first piece, two ended below 3.5 MiB. It now waits until that body holds the turn to run, which is what the second body waits for. That came with all 16. Its assertion is unchanged.

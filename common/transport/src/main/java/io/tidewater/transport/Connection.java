@@ -263,6 +263,14 @@ public final class Connection implements Line {
     }
   }
 
+  @Nullable SpoolFile fileForFrame() {
+    return open ? Objects.requireNonNull(receiver).fileForFrame() : null;
+  }
+
+  void fileFailed(IOException cause) {
+    Objects.requireNonNull(receiver).fileFailed(cause);
+  }
+
   void heardBeat() {
     if (open) {
       Objects.requireNonNull(receiver).beat(this);

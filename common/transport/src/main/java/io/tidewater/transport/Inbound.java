@@ -41,7 +41,7 @@ final class Inbound extends ChannelInboundHandlerAdapter {
     }
     try {
       for (int i = 0; i < ReadSizes.READS_PER_ROUND_MAX && connection.isReading(); i++) {
-        boolean intoFrame = unfinished.isWorthItsOwnRead();
+        boolean intoFrame = unfinished.isWorthItsOwnRead() && connection.fileForFrame() == null;
         int room = intoFrame ? unfinished.makeRoom() : connection.readBytesMax();
         // Messages are decoded, and what is left of a frame is copied, before the next read.
         ByteBuf in = Scratch.READS.get().clear();
@@ -96,13 +96,25 @@ final class Inbound extends ChannelInboundHandlerAdapter {
         keepalive.frameIncomplete();
         connection.incomplete(
             Frames.pendingBytes(unfinished.bytes()),
-            unfinished.bytes().readableBytes(),
+            unfinished.arrivedBytes(),
             Frames.pendingTag(unfinished.bytes()));
+        spoolIfAsked();
       }
-    } catch (TransportException | RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       deliver();
       unfinished.release();
       connection.deny(TransportException.of(e));
+    }
+  }
+
+  private void spoolIfAsked() {
+    SpoolFile file = connection.fileForFrame();
+    if (file != null) {
+      try {
+        unfinished.moveTo(file);
+      } catch (IOException e) {
+        connection.fileFailed(e);
+      }
     }
   }
 

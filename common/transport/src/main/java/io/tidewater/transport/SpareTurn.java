@@ -26,6 +26,10 @@ public final class SpareTurn {
     return free > 0;
   }
 
+  public synchronized boolean isHeldBy(String caller) {
+    return holdsByCaller.containsKey(caller);
+  }
+
   /** The caller has been given memory in the usual way. */
   public synchronized void noteHold(String caller) {
     holdsByCaller.merge(caller, 1, Integer::sum);
@@ -46,7 +50,15 @@ public final class SpareTurn {
     return true;
   }
 
-  /** Ends a hold of either kind. */
+  /**
+   * Likewise, for a turn that is spent in the temporary file. Those are not counted, so no number
+   * of slow callers leaves another without one. It ends as an ordinary hold does.
+   */
+  public synchronized boolean takeInFile(String caller) {
+    return holdsByCaller.putIfAbsent(caller, 1) == null;
+  }
+
+  /** Ends a hold of any kind. */
   public synchronized void release(String caller, boolean isTheTurn) {
     holdsByCaller.computeIfPresent(caller, (name, holds) -> holds == 1 ? null : holds - 1);
     free += isTheTurn ? 1 : 0;

@@ -1,18 +1,26 @@
 package io.tidewater.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The frame inside which a read ended. The socket can put the rest straight into it, which spares
  * large frames a copy. It takes the frame's full size only at the next read, so a sender that is
- * held back costs no more than what it has sent.
+ * held back costs no more than what it has sent. All but its start can wait in a temporary file.
  */
 final class Unfinished {
   private static final int OWN_READ_BYTES_MIN = 16 << 10;
 
+  /** What stays in memory, which is enough to tell the frame's size and its message's tag. */
+  private static final int START_BYTES = 64;
+
   private @Nullable ByteBuf frame;
+
+  /** The bytes that belong between the start of {@link #frame} and its rest. */
+  private @Nullable Spool spool;
 
   boolean exists() {
     return frame != null;
@@ -20,6 +28,10 @@ final class Unfinished {
 
   ByteBuf bytes() {
     return Objects.requireNonNull(frame);
+  }
+
+  int arrivedBytes() {
+    return bytes().readableBytes() + (spool == null ? 0 : spool.length());
   }
 
   void begin(ByteBuf start) {
@@ -42,18 +54,43 @@ final class Unfinished {
   }
 
   /** Takes the bytes that belong to this frame. One that is too large is left at its header. */
-  void takeFrom(ByteBuf in, int frameBytesMax) {
+  void takeFrom(ByteBuf in, int frameBytesMax) throws IOException {
     take(in, Frames.HEADER_BYTES - bytes().readableBytes());
     if (missingBytes() <= frameBytesMax) {
       take(in, missingBytes());
     }
+    if (spool != null && missingBytes() == 0) {
+      byte[] middle = spool.read(spool.length());
+      ByteBuf whole = bytes().alloc().directBuffer(arrivedBytes());
+      whole.writeBytes(bytes(), 0, START_BYTES).writeBytes(middle).writeBytes(rest());
+      release();
+      frame = whole;
+    }
+  }
+
+  /** If that fails, the bytes stay where they were. */
+  void moveTo(SpoolFile file) throws IOException {
+    if (bytes().readableBytes() > START_BYTES) {
+      spool = spool == null ? new Spool(file) : spool;
+      byte[] rest = rest();
+      spool.append(rest, rest.length);
+      bytes().writerIndex(START_BYTES).capacity(START_BYTES);
+    }
+  }
+
+  private byte[] rest() {
+    return ByteBufUtil.getBytes(bytes(), START_BYTES, bytes().readableBytes() - START_BYTES);
   }
 
   void release() {
     if (frame != null) {
       frame.release();
     }
+    if (spool != null) {
+      spool.close();
+    }
     frame = null;
+    spool = null;
   }
 
   private void take(ByteBuf in, int wanted) {
@@ -63,6 +100,6 @@ final class Unfinished {
   }
 
   private int missingBytes() {
-    return Math.max(0, Frames.pendingBytes(bytes()) - bytes().readableBytes());
+    return Math.max(0, Frames.pendingBytes(bytes()) - arrivedBytes());
   }
 }

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -288,6 +289,33 @@ final class TransportTest {
         assertThat(((ShardReply.Page) server.messages.take()).cursor())
             .isEqualTo(page(1, 1, 40_000).cursor());
       }
+    }
+  }
+
+  @Test
+  void framesArriveWholeThroughATemporaryFileThoughItFillsUp() throws Exception {
+    listen(PLAIN);
+    Connection connection = dial(HELLO, PLAIN);
+    for (int room : new int[] {Integer.MAX_VALUE, 300_000, 0}) {
+      var written = new AtomicInteger();
+      server.file =
+          new SpoolFile() {
+            @Override
+            protected void write(ByteBuffer bytes, long position) throws IOException {
+              if (position + bytes.remaining() > room) {
+                throw new IOException("No space left on device");
+              }
+              written.addAndGet(bytes.remaining());
+              super.write(bytes, position);
+            }
+          };
+      IntStream.range(0, 3).forEach(i -> connection.send(page(1, i, 1 << 20)));
+      for (int i = 0; i < 3; i++) {
+        assertThat(server.messages.take())
+            .usingRecursiveComparison()
+            .isEqualTo(page(1, i, 1 << 20));
+      }
+      assertThat(written).hasValueGreaterThanOrEqualTo(Math.min(room / 2, 2 << 20));
     }
   }
 

@@ -32,6 +32,10 @@ final class BodyBudget {
 
   private @Nullable Claim overdrawing;
   private final SpareTurn spare;
+
+  /** Whether a caller gets a spare turn whatever else it holds. */
+  private final boolean hasTurnsForAll;
+
   private final Set<Claim> inSpareTurn = new HashSet<>();
 
   BodyBudget(long limitBytes) {
@@ -39,8 +43,22 @@ final class BodyBudget {
   }
 
   BodyBudget(long limitBytes, SpareTurn spare) {
+    this(limitBytes, spare, false);
+  }
+
+  private BodyBudget(long limitBytes, SpareTurn spare, boolean hasTurnsForAll) {
+    this.hasTurnsForAll = hasTurnsForAll;
     this.spare = spare;
     this.limitBytes = limitBytes;
+  }
+
+  /** For the temporary file, where each caller may have one body past the limit. */
+  static BodyBudget withTurnsForAll(long limitBytes) {
+    return new BodyBudget(limitBytes, new SpareTurn(Integer.MAX_VALUE), true);
+  }
+
+  boolean hasSpareTurn() {
+    return spare.hasAnyFree();
   }
 
   boolean isSmallerThan(long bytes) {
@@ -118,7 +136,10 @@ final class BodyBudget {
       List<Runnable> granted;
       synchronized (BodyBudget.this) {
         long kept = Math.min(bytes, most);
-        if (caller != null && bytes > 0 && kept == 0) {
+        if (caller != null
+            && bytes > 0
+            && kept == 0
+            && (!hasTurnsForAll || inSpareTurn.contains(this))) {
           spare.release(caller.get(), inSpareTurn.contains(this));
         }
         if (inSpareTurn.contains(this)) {
@@ -145,13 +166,13 @@ final class BodyBudget {
         } else if (overdrawing == null) {
           countedBytes -= bytes;
           overdrawing = this;
-        } else if (caller != null && spare.take(caller.get(), bytes > 0)) {
+        } else if (caller != null && spare.take(caller.get(), bytes > 0 && !hasTurnsForAll)) {
           countedBytes -= bytes;
           inSpareTurn.add(this);
         } else {
           return false;
         }
-        if (caller != null && bytes == 0 && !inSpareTurn.contains(this)) {
+        if (caller != null && bytes == 0 && !hasTurnsForAll && !inSpareTurn.contains(this)) {
           spare.noteHold(caller.get());
         }
       }

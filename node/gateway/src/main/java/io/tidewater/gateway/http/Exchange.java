@@ -101,7 +101,9 @@ final class Exchange {
     workClaim = server.traffic.workOf(kind()).new Claim();
     hugeClaim = server.traffic.hugeWork.new Claim(isStrangers() ? null : request::callerKey);
     spoolClaim =
-        (isStrangers() ? server.traffic.strangersSpooled : server.traffic.spooled).new Claim();
+        isStrangers()
+            ? server.traffic.strangersSpooled.new Claim()
+            : server.traffic.spooled.new Claim(request::callerKey);
     upload = kind() == Route.Kind.UPLOAD ? request.startUpload() : null;
     // Its route may answer before the body has ended.
     keepAlive &= upload == null;
@@ -214,7 +216,8 @@ final class Exchange {
             ? !hugeClaim.growTo(WHOLE_TURN, askAgain)
             : arrivesInPieces && !bodyClaim.growTo(capacity, askAgain);
     // Anyone can hold the strangers' memory, so one that may be signed does not wait for it.
-    if (waitsForRoom && isStrangers() && !spoolFailed) {
+    // Nor does any body once other tokens have every spare turn, as they may all be slow.
+    if (waitsForRoom && !spoolFailed && (isStrangers() || !bodies.hasSpareTurn())) {
       spool();
     }
     return goesToSpool() ? hasFileRoomFor(bytes, askAgain) : !waitsForRoom;

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import io.tidewater.transport.SpoolFile;
 import io.tidewater.transport.Transport;
 import java.io.IOException;
 import java.net.BindException;

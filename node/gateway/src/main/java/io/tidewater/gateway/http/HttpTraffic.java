@@ -32,7 +32,7 @@ public final class HttpTraffic {
   /** Each kind's budget lets one request overdraw, and a small heap has no room for two such. */
   final BodyBudget hugeWork;
 
-  final BodyBudget spooled = new BodyBudget(HttpLimits.SPOOL_BYTES);
+  final BodyBudget spooled = BodyBudget.withTurnsForAll(HttpLimits.SPOOL_BYTES);
   final BodyBudget strangersSpooled = new BodyBudget(HttpLimits.SPOOL_BYTES);
 
   /** When the cluster last failed to answer a listing. */

@@ -93,9 +93,10 @@ final class ReplyWriter {
         && exchange.route != null
         && server.traffic.isFullOfReplies()) {
       SpooledReply spooled = SpooledReply.of(server, body.duplicate());
-      hasSpareTurn =
-          spooled == null && server.traffic.spareReply.take(exchange.request.callerKey());
+      String caller = exchange.request.callerKey();
+      hasSpareTurn = spooled == null && server.traffic.spareReply.take(caller);
       if (!hasSpareTurn) {
+        spooled = spooled != null ? spooled : SpooledReply.inTurnOf(caller, server, body);
         body.release();
         sendFromFile(exchange, exchange.route, response, spooled, bytes);
         return;

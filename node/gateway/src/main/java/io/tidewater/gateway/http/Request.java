@@ -7,6 +7,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.tidewater.gateway.json.JsonInput;
 import io.tidewater.protocol.access.FinishedOperation;
 import io.tidewater.protocol.access.Token;
+import io.tidewater.transport.Spool;
+import io.tidewater.transport.SpoolFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

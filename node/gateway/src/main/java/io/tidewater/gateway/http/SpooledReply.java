@@ -9,6 +9,9 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpResponse;
+import io.tidewater.transport.SpareTurn;
+import io.tidewater.transport.Spool;
+import io.tidewater.transport.SpoolFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,13 +22,13 @@ final class SpooledReply {
   private static final Logger LOG = LoggerFactory.getLogger(SpooledReply.class);
   private static final int PIECE_BYTES = 8 * SpoolFile.BLOCK_BYTES;
 
-  private final HttpTraffic traffic;
+  private final Runnable giveBackRoom;
   private final Spool spool;
   private final int length;
   private int sent;
 
-  private SpooledReply(HttpServer server, int length) {
-    traffic = server.traffic;
+  private SpooledReply(HttpServer server, int length, Runnable giveBackRoom) {
+    this.giveBackRoom = giveBackRoom;
     spool = new Spool(server.spoolFile);
     this.length = length;
   }
@@ -33,10 +36,21 @@ final class SpooledReply {
   /** A copy of the body, or null if there is no room for one. */
   static @Nullable SpooledReply of(HttpServer server, ByteBuf body) {
     int length = body.readableBytes();
-    if (!server.traffic.takeFileRoom(length)) {
-      return null;
-    }
-    SpooledReply reply = new SpooledReply(server, length);
+    return server.traffic.takeFileRoom(length)
+        ? copy(server, body, () -> server.traffic.spooledReplyBytes.addAndGet(-length))
+        : null;
+  }
+
+  /** Likewise past the file's limit, for a caller that has no other turn. */
+  static @Nullable SpooledReply inTurnOf(String caller, HttpServer server, ByteBuf body) {
+    SpareTurn turns = server.traffic.spareReply;
+    return turns.takeInFile(caller) ? copy(server, body, () -> turns.release(caller, false)) : null;
+  }
+
+  private static @Nullable SpooledReply copy(
+      HttpServer server, ByteBuf body, Runnable giveBackRoom) {
+    int length = body.readableBytes();
+    SpooledReply reply = new SpooledReply(server, length, giveBackRoom);
     try {
       for (int at = 0; at < length; at += PIECE_BYTES) {
         int count = Math.min(PIECE_BYTES, length - at);
@@ -90,6 +104,6 @@ final class SpooledReply {
 
   private void free() {
     spool.close();
-    traffic.spooledReplyBytes.addAndGet(-length);
+    giveBackRoom.run();
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpRequest;
+import io.tidewater.transport.SpoolFile;
 import io.tidewater.transport.Transport;
 import java.io.IOException;
 import java.io.InputStream;
@@ -72,7 +73,7 @@ class HttpServerTest {
             System::currentTimeMillis,
             new SpoolFile() {
               @Override
-              void write(ByteBuffer bytes, long position) throws IOException {
+              protected void write(ByteBuffer bytes, long position) throws IOException {
                 if (position + bytes.remaining() > temporaryBytes) {
                   throw new IOException("No space left on device");
                 }
@@ -425,6 +426,24 @@ class HttpServerTest {
         .succeedsWithin(Duration.ofSeconds(5));
   }
 
+  @Test
+  void norWithTheFileFullAndEverySpareTurnTakenByOtherTokens() throws Exception {
+    start();
+    for (BodyBudget budget :
+        List.of(server.traffic.spooled, server.traffic.bodiesOf(Route.Kind.OTHER))) {
+      for (int i = 0; i < 1_000; i++) {
+        String token = "slow" + i;
+        budget.new Claim(() -> token).growTo(BUFFER_BYTES, () -> {});
+      }
+    }
+    String body = digits(5 << 20);
+
+    assertThat(
+            threads.submit(() -> connect().send(post("/echo", body)).reply().body().equals(body)))
+        .succeedsWithin(Duration.ofSeconds(20))
+        .isEqualTo(true);
+  }
+
   private static String asAnotherToken(String request) {
     return request.replaceFirst("\r\n", "\r\nAuthorization: Bearer another\r\n");
   }
@@ -756,6 +775,23 @@ class HttpServerTest {
     holdUpReply(16 << 20);
     RawHttp client = connect();
     String jobs = digits(100_000);
+    for (int i = 0; i < 2; i++) {
+      client.send(asAnotherToken(post("/held", "")));
+      calls.take().reply().complete(text(jobs).ifUndelivered(() -> {}));
+      assertThat(client.reply().body().equals(jobs)).isTrue();
+    }
+  }
+
+  @Test
+  void norDoAnyNumberOfTokensThatFillTheFileToo() throws Exception {
+    start();
+    holdUpReply(16 << 20);
+    server.traffic.spooledReplyBytes.set(HttpLimits.SPOOL_BYTES);
+    for (int i = 0; server.traffic.spareReply.hasAnyFree(); i++) {
+      server.traffic.spareReply.take("slow" + i);
+    }
+    RawHttp client = connect();
+    String jobs = digits(1 << 20);
     for (int i = 0; i < 2; i++) {
       client.send(asAnotherToken(post("/held", "")));
       calls.take().reply().complete(text(jobs).ifUndelivered(() -> {}));

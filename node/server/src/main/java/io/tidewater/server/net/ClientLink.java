@@ -65,6 +65,8 @@ final class ClientLink implements Link {
   private boolean passesOn;
   private int handledBytes;
   private int largeReplies;
+  private boolean hasSpareTurn;
+  private int unreadTicksOfSpareTurn;
   private boolean subscribed;
 
   /** The desk's tick at which held confirmations go out by themselves, or 0 if none are held. */
@@ -148,7 +150,12 @@ final class ClientLink implements Link {
   }
 
   private void startWaiting() {
-    while (!waiting.isEmpty() && largeReplies < LARGE_REPLIES_MAX && desk.tryStartLargeReply()) {
+    while (!waiting.isEmpty() && largeReplies < LARGE_REPLIES_MAX) {
+      LargeReplies.Turn turn = desk.largeReplies.take(gate.caller());
+      if (turn == null) {
+        break;
+      }
+      hasSpareTurn |= turn == LargeReplies.Turn.SPARE;
       largeReplies++;
       start(waiting.remove(), LARGE_REPLY);
     }
@@ -261,7 +268,7 @@ final class ClientLink implements Link {
     return charge.bytes();
   }
 
-  private void largeReplyGone() {
+  void largeReplyGone() {
     release(LARGE_REPLY);
     startWaiting();
   }
@@ -269,7 +276,9 @@ final class ClientLink implements Link {
   private void release(long charge) {
     if (charge == LARGE_REPLY) {
       largeReplies--;
-      desk.endLargeReply();
+      desk.largeReplies.release(
+          gate.caller(), hasSpareTurn ? LargeReplies.Turn.SPARE : LargeReplies.Turn.SHARED);
+      hasSpareTurn = false;
     } else if (charge > 0) {
       enqueues.release(charge);
     }
@@ -349,6 +358,12 @@ final class ClientLink implements Link {
     unsentBytesSeen = unsentBytes;
     if (stalledTicks == PATIENCE_TICKS) {
       LOG.warn("Closing {}, which does not read its replies", connection.remoteAddress());
+      close();
+    }
+    unreadTicksOfSpareTurn = hasSpareTurn && unsentBytes > 0 ? unreadTicksOfSpareTurn + 1 : 0;
+    if (unreadTicksOfSpareTurn > LargeReplies.SLOW_TICKS
+        && desk.largeReplies.evicts(gate.caller())) {
+      LOG.warn("Closing {}, which reads slowly while others wait", connection.remoteAddress());
       close();
     }
     readOnIfCaughtUp();

@@ -10,7 +10,9 @@ import io.tidewater.transport.Connection;
 import io.tidewater.transport.Line;
 import io.tidewater.transport.Pipe;
 import io.tidewater.transport.Receiver;
+import io.tidewater.transport.SpoolFile;
 import io.tidewater.transport.TransportException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -138,6 +140,17 @@ final class ClientSession implements Receiver, Pipe.End {
     if (tag >= 0) {
       gate.incomplete(frameBytes, arrivedBytes, tag == ENQUEUE_TAG);
     }
+  }
+
+  @Override
+  public @Nullable SpoolFile fileForFrame() {
+    return gate.hasFileTurn() ? clients.frameFile : null;
+  }
+
+  @Override
+  public void fileFailed(IOException cause) {
+    LOG.warn("A large request waits, as it cannot go to a temporary file: {}", cause.toString());
+    gate.fileFailed();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.tidewater.server.security.Guard;
 import io.tidewater.transport.Connection;
 import io.tidewater.transport.Line;
 import io.tidewater.transport.SpareTurn;
+import io.tidewater.transport.SpoolFile;
 import io.tidewater.transport.TransportException;
 import java.net.InetSocketAddress;
 import java.util.Set;
@@ -24,6 +25,7 @@ public final class Clients {
 
   final Desk logDesk;
   final Desk dispatchDesk;
+  final SpoolFile frameFile = new SpoolFile();
   private final Loops loops;
   private final NetLimits limits;
   private final Seats seats;

@@ -19,6 +19,7 @@ final class Desk {
   final Strand strand;
   final LongSupplier beatNanos;
   final Supplier<EnqueueTurns> turns;
+  final LargeReplies largeReplies;
 
   /** Is told each delivery's slack. */
   final IntConsumer delivered;
@@ -26,7 +27,6 @@ final class Desk {
   private final Set<ClientLink> watched = new LinkedHashSet<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
   private long ticks;
-  private int largeRepliesFree;
 
   Desk(
       Strand strand,
@@ -38,7 +38,7 @@ final class Desk {
     this.delivered = delivered;
     this.strand = strand;
     this.beatNanos = beatNanos;
-    largeRepliesFree = largeReplies;
+    this.largeReplies = new LargeReplies(largeReplies);
   }
 
   /** Returns the tick at which the link will be told to flush. */
@@ -49,6 +49,7 @@ final class Desk {
 
   void tick() {
     ticks++;
+    largeReplies.tick();
     while (!flushes.isEmpty() && flushes.element().tick() <= ticks) {
       flushes.remove().link().flushIfDue(ticks);
     }
@@ -60,22 +61,10 @@ final class Desk {
   }
 
   boolean isAtRest() {
-    return watched.isEmpty() && flushes.isEmpty();
+    return watched.isEmpty() && flushes.isEmpty() && largeReplies.isAtRest();
   }
 
   void watch(ClientLink link) {
     watched.add(link);
-  }
-
-  boolean tryStartLargeReply() {
-    if (largeRepliesFree == 0) {
-      return false;
-    }
-    largeRepliesFree--;
-    return true;
-  }
-
-  void endLargeReply() {
-    largeRepliesFree++;
   }
 }

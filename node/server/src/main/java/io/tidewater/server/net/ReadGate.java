@@ -24,6 +24,11 @@ final class ReadGate {
   private int sidesBackedUp;
   private boolean closed;
   private boolean hasSpareTurn;
+
+  /** Its frame takes no memory, as it waits in the temporary file until it is whole. */
+  private volatile boolean hasFileTurn;
+
+  private boolean fileFailed;
   private long unhandledBytes;
   private int frameBytes;
   private int reservedBytes;
@@ -74,6 +79,24 @@ final class ReadGate {
     }
   }
 
+  boolean hasFileTurn() {
+    return hasFileTurn;
+  }
+
+  /** The rest of this frame waits for memory. */
+  synchronized void fileFailed() {
+    if (hasFileTurn) {
+      hasFileTurn = false;
+      fileFailed = true;
+      spare.release(caller, false);
+      decide();
+    }
+  }
+
+  String caller() {
+    return caller;
+  }
+
   /** Counts a tick in which others waited for room, and returns how many this client has wasted. */
   synchronized int countWastedTick() {
     silentTicks += reservedBytes > 0 ? 1 : 0;
@@ -104,17 +127,21 @@ final class ReadGate {
   private void endFrame() {
     int freed;
     boolean wasSpare;
+    boolean hadTurn;
     synchronized (this) {
       freed = reservedBytes;
       wasSpare = hasSpareTurn;
+      hadTurn = freed > 0 || hasFileTurn;
       hasSpareTurn = false;
+      hasFileTurn = false;
+      fileFailed = false;
       frameBytes = 0;
       reservedBytes = 0;
       progressBytes = 0;
       silentTicks = 0;
       decide();
     }
-    if (freed > 0) {
+    if (hadTurn) {
       spare.release(caller, wasSpare);
       partialFrames.release(wasSpare ? 0 : freed);
       partialFrames.wake();
@@ -134,12 +161,18 @@ final class ReadGate {
     }
     if (sidesBackedUp > 0
         || unhandledBytes > UNHANDLED_BYTES_MAX
-        || (carriesEnqueues && !enqueues.takeOrWait(0, retry))
-        || (frameBytes > 0 && !takeTurn())) {
+        || (carriesEnqueues && !enqueues.takeOrWait(0, retry))) {
       return false;
     }
-    reservedBytes = frameBytes;
-    return true;
+    if (frameBytes == 0 || hasFileTurn) {
+      return true;
+    }
+    if (takeTurn()) {
+      reservedBytes = frameBytes;
+      return true;
+    }
+    hasFileTurn = !fileFailed && spare.takeInFile(caller);
+    return hasFileTurn;
   }
 
   private boolean takeTurn() {

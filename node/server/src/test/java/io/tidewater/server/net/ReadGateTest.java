@@ -3,6 +3,7 @@ package io.tidewater.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.transport.SpareTurn;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -50,9 +51,6 @@ class ReadGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "slow-callers-hold-up-other-tokens",
-      withExceptions = AssertionError.class)
   void soDoMoreTokensThanThereAreSpareTurns() {
     for (int i = 0; spare.hasAnyFree(); i++) {
       token = "slow" + i;
@@ -64,6 +62,59 @@ class ReadGateTest {
     another.gate.incomplete(MIB, 100, false);
 
     assertThat(another.reading).isTrue();
+  }
+
+  @Test
+  void pastTheSpareTurnsEachTokenHasOneFrameInTheFile() {
+    for (int i = 0; i < 1_000; i++) {
+      token = "slow" + i;
+      new Client().gate.incomplete(MIB, 100, false);
+    }
+    token = "another";
+    List<Client> others = List.of(new Client(), new Client());
+
+    others.forEach(client -> client.gate.incomplete(MIB, 100, false));
+    assertThat(others).extracting(client -> client.reading).containsExactly(true, false);
+    assertThat(others.getFirst().gate.hasFileTurn()).isTrue();
+    others.getFirst().gate.arrived(MIB, 0);
+    assertThat(others.getLast().reading).isTrue();
+  }
+
+  @Test
+  void aFrameThatTheFileCannotTakeWaitsForMemory() {
+    List<Client> slow = takeEveryTurn();
+    Client another = new Client();
+    another.gate.incomplete(MIB, 100, false);
+
+    another.gate.fileFailed();
+    assertThat(another.reading).isFalse();
+    slow.getFirst().gate.close();
+    assertThat(another.reading).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow-callers-hold-up-other-tokens",
+      withExceptions = AssertionError.class)
+  void withNoTemporaryFileSlowTokensHoldUpNoOtherEither() {
+    takeEveryTurn();
+    Client another = new Client();
+    another.gate.incomplete(MIB, 100, false);
+
+    another.gate.fileFailed();
+
+    assertThat(another.reading).isTrue();
+  }
+
+  private List<Client> takeEveryTurn() {
+    List<Client> slow = new ArrayList<>();
+    while (spare.hasAnyFree()) {
+      token = "slow" + slow.size();
+      slow.add(new Client());
+      slow.getLast().gate.incomplete(MIB, 100, false);
+    }
+    token = "another";
+    return slow;
   }
 
   @Test

@@ -1,4 +1,4 @@
-package io.tidewater.gateway.http;
+package io.tidewater.transport;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * together. It exists only while a block is taken, and has no name, so a crash leaves none.
  * Thread-safe.
  */
-class SpoolFile {
-  static final int BLOCK_BYTES = 4 << 10;
+public class SpoolFile {
+  public static final int BLOCK_BYTES = 4 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(SpoolFile.class);
 
@@ -48,12 +48,12 @@ class SpoolFile {
       try {
         unused.close();
       } catch (IOException e) {
-        LOG.warn("Could not close the temporary file of bodies: {}", e.toString());
+        LOG.warn("Could not close the temporary file of slow callers: {}", e.toString());
       }
     }
   }
 
-  void write(ByteBuffer bytes, long position) throws IOException {
+  protected void write(ByteBuffer bytes, long position) throws IOException {
     for (long at = position; bytes.hasRemaining(); ) {
       at += requireNonNull(file).write(bytes, at);
     }
@@ -63,7 +63,7 @@ class SpoolFile {
     for (long at = position; bytes.hasRemaining(); ) {
       int count = requireNonNull(file).read(bytes, at);
       if (count < 0) {
-        throw new EOFException("the temporary file of bodies ends early");
+        throw new EOFException("the temporary file of slow callers ends early");
       }
       at += count;
     }
