@@ -1,7 +1,7 @@
 # Order keys, with no memory for a key
 
 A key's jobs must start one at a time, in order. There may be millions of keys, with most of their jobs on disk, and jobs without a key must not pay for it.
-[The manual](../docs/using/order.md#how-it-works) says what was built. Only that design was built: the others below were weighed on paper.
+[The manual](../docs/internals/order.md) says what was built. Only that design was built: the others below were weighed on paper.
 
 ## Where a line is kept
 

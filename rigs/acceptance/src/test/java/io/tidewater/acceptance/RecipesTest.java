@@ -27,8 +27,7 @@ class RecipesTest {
 
   @Test
   void editsAreIndexedInOrder(LocalCluster cluster) throws Exception {
-    try (Program program =
-        start("python3", SOURCES + "/python/ordered_edits.py", urlOf(cluster))) {
+    try (Program program = start("python3", SOURCES + "/python/ordered_edits.py", urlOf(cluster))) {
       Api.eventually(
           () -> assertThat(program.said("indexed")).containsExactly("first", "second", "third"));
     }
