@@ -154,7 +154,7 @@ public final class Leases {
   /**
    * For Tidewater's own gateway: completes a job, and in the same step adds its payload to a queue
    * with these headers. False if the job was gone, or had a newer payload. The lease still needs an
-   * outcome, to free its slot. From cluster format 4.
+   * outcome, to free its slot.
    */
   public CompletableFuture<Boolean> move(
       LeaseToken lease, String queue, Map<String, String> headers) {

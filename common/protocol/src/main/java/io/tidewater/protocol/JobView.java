@@ -70,32 +70,6 @@ public record JobView(
         null, null);
   }
 
-  public JobView(
-      JobKey key,
-      Job job,
-      State state,
-      int attempts,
-      long atMillis,
-      String lastError,
-      @Nullable Long heldUntilMillis) {
-    this(
-        key,
-        job,
-        state,
-        attempts,
-        atMillis,
-        lastError,
-        heldUntilMillis,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null);
-  }
-
   public JobView withJob(Job changed) {
     return new JobView(
         key,

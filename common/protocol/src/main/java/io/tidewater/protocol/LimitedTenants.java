@@ -47,10 +47,6 @@ public final class LimitedTenants {
         || policy.concurrency() != null;
   }
 
-  public boolean isEmpty() {
-    return queues.isEmpty();
-  }
-
   /** The policies of one queue's limited tenants, by name. */
   public Map<String, Policy> of(String queue) {
     return Collections.unmodifiableMap(in(queue).policies);

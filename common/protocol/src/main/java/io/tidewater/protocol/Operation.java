@@ -10,11 +10,11 @@ public enum Operation {
   /** Lists every job, whatever its state. */
   EXPORT,
   LIST_WAITING,
-  /** Lists what is kept of finished jobs, whatever the selection. From cluster format 5. */
+  /** Lists what is kept of finished jobs, whatever the selection. */
   EXPORT_FINISHED,
   /**
    * For the SQS endpoint: frees for good the IDs that {@link SqsLabels#LAST_DELETED} frees while it
-   * is there. From cluster format 6.
+   * is there.
    */
   FORGET_IDS,
   /** Those of {@link #LIST_WAITING} that have been charged an attempt. */

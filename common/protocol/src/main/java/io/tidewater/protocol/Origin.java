@@ -37,7 +37,7 @@ public record Origin(long sender, long floor, long serial, Doubt doubt) {
 
   /**
    * Of a job whose producer has no serials, but gives each call a random number that its resends
-   * repeat. From cluster format 4.
+   * repeat.
    */
   public static Origin ofCall(long number) {
     return new Origin(ANY_CALLER, 0, number >>> 1, Doubt.NOTHING);

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an SQS send leaves to its queue's attributes. The shard applies them, since a confirmed
- * change is in force there, while a gateway's map may be of any age. From cluster format 6.
+ * change is in force there, while a gateway's map may be of any age.
  *
  * @param isNamedByBody it has no deduplication ID of its own, and its queue is FIFO
  */

@@ -12,10 +12,6 @@ public record TenantQuery(String queue, String type, int count, boolean byFailin
   public static final int COUNT_DEFAULT = 20;
   public static final int COUNT_MAX = 100;
 
-  public static TenantQuery of(String queue, String type) {
-    return new TenantQuery(queue, type, COUNT_DEFAULT, false);
-  }
-
   /** What is wrong with it, naming the field, or null. */
   public @Nullable String check() {
     String problem = queue.isEmpty() ? null : Limits.checkName("queue", queue);

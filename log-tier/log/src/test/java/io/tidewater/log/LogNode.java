@@ -6,13 +6,11 @@ import io.tidewater.consensus.Group;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.copy.LogMessage;
+import io.tidewater.log.lead.NoRelay;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.salvage.Salvage;
-import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
-import io.tidewater.protocol.Outcome;
-import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
@@ -21,8 +19,6 @@ import io.tidewater.world.Program;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node with only consensus and the log tier. Its relay takes nothing, and it has no issuer. */
@@ -50,7 +46,7 @@ final class LogNode implements Program {
 
   private ShardLeader.Listener attach(ShardLeader attached) {
     leader = attached;
-    return new IdleRelay();
+    return new NoRelay();
   }
 
   @Override
@@ -83,60 +79,5 @@ final class LogNode implements Program {
     consensus.flush();
     log.flush();
     consensus.flush();
-  }
-
-  private static final class IdleRelay implements ShardLeader.Listener {
-    @Override
-    public void foundLeased(JobRef job) {}
-
-    @Override
-    public void added(JobRef job) {}
-
-    @Override
-    public void changed(@Nullable JobRef before, JobRef after) {}
-
-    @Override
-    public void removed(long sequence, @Nullable JobRef before) {}
-
-    @Override
-    public void evicted(JobRef job) {}
-
-    @Override
-    public void spillingPlain(TypeName name, long lastSequence) {}
-
-    @Override
-    public boolean mayBeDispatched(long sequence) {
-      return false;
-    }
-
-    @Override
-    public boolean isDispatched(long sequence) {
-      return false;
-    }
-
-    @Override
-    public boolean refer(JobRef job, Outcome outcome, Consumer<Outcome.Status> done) {
-      return false;
-    }
-
-    @Override
-    public void forEachOldestDue(ObjLongConsumer<TypeName> visitor) {}
-
-    @Override
-    public void recallBuffered() {}
-
-    @Override
-    public boolean hasShortLeasesFrom(long hash) {
-      return false;
-    }
-
-    @Override
-    public void revokeFrom(long hash) {}
-
-    @Override
-    public void rescan() {}
-
-    @Override
-    public void stopped() {}
   }
 }

@@ -143,14 +143,6 @@ final class Relay implements ShardLeader.Listener {
   }
 
   @Override
-  public void withdraw(JobRef job) {
-    Dispatched out = inFlight.get(job.sequence());
-    if (out != null) {
-      inFlight.withdraw(out.session(), job);
-    }
-  }
-
-  @Override
   public void removed(long sequence, @Nullable JobRef before) {
     leftLeases.forget(sequence);
     if (!inFlight.finished(sequence)) {

@@ -11,19 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which jobs a command is for. */
-final class SelectionOptions {
-  @Option(
-      names = {"-q", "--queue"},
-      paramLabel = "NAME",
-      description = "Only this queue.")
-  private @Nullable String queue;
-
-  @Option(
-      names = {"-t", "--type"},
-      paramLabel = "NAME",
-      description = "Only this type.")
-  private @Nullable String type;
-
+final class SelectionOptions extends TypeFilter {
   @Option(names = "--tenant", paramLabel = "NAME", description = "Only this tenant's jobs.")
   private @Nullable String tenant;
 
@@ -55,7 +43,7 @@ final class SelectionOptions {
   private boolean salvaged;
 
   boolean spansEveryQueue() {
-    return queue == null && keys.isEmpty() && batch == null;
+    return !namesQueue() && keys.isEmpty() && batch == null;
   }
 
   Selection toSelection() {
@@ -69,22 +57,13 @@ final class SelectionOptions {
     }
     var all =
         new Selection(
-                nameOrAll("--queue", queue),
-                nameOrAll("--type", type),
+                queueOrAll(),
+                typeOrAll(),
                 since.toEpochMilli(),
                 until.toEpochMilli(),
                 keys.stream().map(JobKey::parse).toList())
             .ofTenant(tenant)
             .ofBatch(batch == null ? null : Selections.batch(batch).batch());
     return salvaged ? all.onlySalvaged() : all;
-  }
-
-  /** An empty name, as from an unset shell variable, must not select everything. */
-  static String nameOrAll(String flag, @Nullable String name) {
-    String problem = name == null ? null : Limits.checkName(flag, name);
-    if (problem != null) {
-      throw UserError.misuse(problem);
-    }
-    return name == null ? "" : name;
   }
 }

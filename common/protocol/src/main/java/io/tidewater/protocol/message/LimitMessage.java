@@ -142,7 +142,7 @@ public sealed interface LimitMessage extends Message {
       int shard, String queue, long untilMillis, @Extension(274) @Nullable Epoch asOf)
       implements ToLeader {}
 
-  /** From the issuer. A shard that is in another epoch ignores it. From cluster format 4. */
+  /** From the issuer. A shard that is in another epoch ignores it. */
   @Tag(320)
   record LogStarts(int shard, String queue, Epoch epoch, long number, List<SlowStart> starts)
       implements ToLeader {}

@@ -298,10 +298,6 @@ public sealed interface RelayMessage extends Message {
       @Extension(value = 747, advisory = true) @Nullable Boolean hasTenants,
       @Extension(value = 832, advisory = true) @Nullable Integer returned,
       @Extension(value = 960, advisory = true) @Nullable Boolean mayBeOlder) {
-    public Waiting(TypeName name, long oldestDueAtMillis) {
-      this(name, oldestDueAtMillis, null, null, null);
-    }
-
     public static Waiting unread(TypeName name, long nowMillis) {
       return new Waiting(name, nowMillis, null, null, true);
     }

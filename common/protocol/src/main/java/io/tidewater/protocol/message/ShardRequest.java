@@ -145,8 +145,7 @@ public sealed interface ShardRequest extends Request {
 
   /**
    * Answered by {@link ShardReply.Page} as soon as the job has finished or died, or else after the
-   * wait, with a count of 1. That is only a hint, which no majority has confirmed. From cluster
-   * format 5.
+   * wait, with a count of 1. That is only a hint, which no majority has confirmed.
    */
   @Tag(850)
   record AwaitEnd(long requestId, int shard, String queue, JobKey key, long waitMillis)
@@ -237,11 +236,11 @@ public sealed interface ShardRequest extends Request {
 
   /**
    * Asks for a time that is later than that of every job so far, for a {@link Sweep} of this queue
-   * to end at. Answered by {@link ShardReply.Bound}. From cluster format 5.
+   * to end at. Answered by {@link ShardReply.Bound}.
    *
    * @param lastHash as in a sweep
    * @param takenMillis in a second round, the latest of the shards' answers, which each is to tie
-   *     to a place in its log. From cluster format 6
+   *     to a place in its log
    */
   @Tag(470)
   record GetBound(
@@ -258,7 +257,7 @@ public sealed interface ShardRequest extends Request {
 
   /**
    * For a backup: lists the ticks of schedules whose jobs have these hashes. Answered by {@link
-   * ShardReply.TickPage}. From cluster format 6.
+   * ShardReply.TickPage}.
    *
    * @param afterMillis by schedule, where to begin. Null asks only how far the shard has got
    */
@@ -275,7 +274,7 @@ public sealed interface ShardRequest extends Request {
   /**
    * Completes a leased job, and in the same log entry adds one with its type and payload to a
    * queue. Answered by {@link ShardReply.Page}, whose count is 0 if the job is gone or has a newer
-   * payload. From cluster format 4.
+   * payload.
    *
    * @param redrivePolicy the one that calls for the move. The count is also 0 if the job's queue
    *     has another

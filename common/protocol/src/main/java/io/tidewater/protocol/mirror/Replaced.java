@@ -21,10 +21,6 @@ public final class Replaced {
     return map.policies().containsKey(POLICY);
   }
 
-  public static boolean isClosedFor(long successor, ClusterMap map) {
-    return policyFor(successor).equals(map.policies().get(POLICY));
-  }
-
   private static Policy policyFor(long successor) {
     return Policy.EMPTY.withLabels(Map.of("by", Long.toHexString(successor)));
   }

@@ -106,7 +106,7 @@ public final class Input {
     return Double.longBitsToDouble(bits);
   }
 
-  /** See {@link Varints#readCount}. */
+  /** See {@link Varints#checkCount}. */
   int readCount() {
     long count = readLong();
     return Varints.checkCount(count, remaining());

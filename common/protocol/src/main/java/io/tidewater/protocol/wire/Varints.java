@@ -41,12 +41,7 @@ public final class Varints {
     throw tooLong();
   }
 
-  /** Reads a count of things that each take a byte or more, so that it cannot inflate memory. */
-  public static int readCount(ByteBuf in) {
-    long count = read(in);
-    return checkCount(count, in.readableBytes());
-  }
-
+  /** For a count of things that each take a byte or more, so that it cannot inflate memory. */
   static int checkCount(long count, int remainingBytes) {
     if (count < 0 || count > remainingBytes) {
       throw new MalformedException(

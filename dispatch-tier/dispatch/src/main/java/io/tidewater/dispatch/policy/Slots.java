@@ -9,9 +9,6 @@ public interface Slots {
   /** False if they are an estimate, as for pollers. */
   boolean isExact();
 
-  /** Whether other dispatchers have more of them. */
-  boolean hasPeers();
-
   /** Whether the next slot is in a batch that is leaving anyway, with quick jobs. */
   boolean isBatchOpen();
 

@@ -74,11 +74,6 @@ public final class PoolSlots implements Slots {
   }
 
   @Override
-  public boolean hasPeers() {
-    return pool.queue().peers().wide();
-  }
-
-  @Override
   public boolean isExact() {
     return !pool.key().polled();
   }

@@ -11,8 +11,7 @@ class ConcurrencySearchTest {
 
   private record Call(long startedAt, double heldTime) {}
 
-  private record Fleet(int size, int free, boolean isExact, boolean hasPeers, boolean isBatchOpen)
-      implements Slots {
+  private record Fleet(int size, int free, boolean isExact, boolean isBatchOpen) implements Slots {
     @Override
     public boolean isGathering(long now) {
       return false;
@@ -33,7 +32,7 @@ class ConcurrencySearchTest {
 
   /** The downstream serves its calls in line, and gets ten times as fast within six seconds. */
   private static boolean findsOverloadInRecoveryFrom(int second) {
-    var search = new ConcurrencySearch(new Fleet(SLOTS, 0, true, false, false));
+    var search = new ConcurrencySearch(new Fleet(SLOTS, 0, true, false));
     var calls = new ArrayDeque<Call>();
     for (long now = 0; now < 40 * SECOND && !search.hasFoundOverload(); ) {
       while (calls.size() < SLOTS && search.admits(now)) {

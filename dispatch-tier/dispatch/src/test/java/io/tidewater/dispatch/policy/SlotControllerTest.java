@@ -36,7 +36,7 @@ class SlotControllerTest {
     public void strikesChanged(int strikes) {}
   }
 
-  private record BusySlots(int size, int free, boolean isExact, boolean hasPeers) implements Slots {
+  private record BusySlots(int size, int free, boolean isExact) implements Slots {
     @Override
     public boolean isBatchOpen() {
       return false;
@@ -49,7 +49,7 @@ class SlotControllerTest {
   }
 
   private final SlotController<Backlog> controller =
-      new SlotController<>(new BusySlots(100, 0, true, false));
+      new SlotController<>(new BusySlots(100, 0, true));
   private final List<Flow<Backlog>> flows =
       Stream.generate(() -> controller.open(new Backlog())).limit(FLOWS).toList();
 
@@ -68,7 +68,7 @@ class SlotControllerTest {
 
   @Test
   void slowTypesLeaveAQuarterOfThePoolFreeForSomeSecondsOnceAStallIsExpected() {
-    var pool = new SlotController<Backlog>(new BusySlots(100, 20, true, false));
+    var pool = new SlotController<Backlog>(new BusySlots(100, 20, true));
     Flow<Backlog> slow = pool.open(new Backlog());
     pool.open(new Backlog());
     for (int job = 0; job < 80; job++) {

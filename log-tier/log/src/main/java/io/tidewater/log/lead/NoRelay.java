@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stands for the relay in a standby's shard, of which no dispatcher has any job. */
-final class NoRelay implements ShardLeader.Listener {
+public final class NoRelay implements ShardLeader.Listener {
   @Override
   public boolean isDispatched(long sequence) {
     return false;

@@ -95,11 +95,7 @@ public sealed interface JobEvent {
   record Unblock() implements JobEvent {}
 
   /** An enqueue brings a later payload, whose record is to have this number. */
-  record Replace(Job payload, long sequence, @Nullable Edits edits) implements JobEvent {
-    public Replace(Job payload, long sequence) {
-      this(payload, sequence, null);
-    }
-  }
+  record Replace(Job payload, long sequence, @Nullable Edits edits) implements JobEvent {}
 
   /** Every part of a final job has ended. */
   record PartsEnded(Progress progress, Awaits.After after) implements JobEvent {}
@@ -115,11 +111,7 @@ public sealed interface JobEvent {
    *
    * @param freesKey the next job of its order key need not wait for its run to end
    */
-  record Cancel(boolean dispatched, long idHeldUntilMillis, boolean freesKey) implements JobEvent {
-    public Cancel(boolean dispatched, long idHeldUntilMillis) {
-      this(dispatched, idHeldUntilMillis, false);
-    }
-  }
+  record Cancel(boolean dispatched, long idHeldUntilMillis, boolean freesKey) implements JobEvent {}
 
   /** Deletes a dead letter, which alone holds its ID until the given time. */
   record Delete(long idHeldUntilMillis) implements JobEvent {}

@@ -4,9 +4,9 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.wire.Tag;
 
 /**
- * How a queue's quota is divided, from cluster format 5. The queue's home, the shard that owns the
- * hash of its name, counts what every shard holds and gives each an allowance. A request is
- * repeated until it is answered, and a node that does not lead the shard ignores it.
+ * How a queue's quota is divided. The queue's home, the shard that owns the hash of its name,
+ * counts what every shard holds and gives each an allowance. A request is repeated until it is
+ * answered, and a node that does not lead the shard ignores it.
  */
 public sealed interface QuotaMessage extends Message {
   long RESEND_MILLIS = 100;

@@ -154,7 +154,7 @@ final class Lives {
       case 7 -> new RetryNow(soonOrNow());
       case 8 -> new Complete(run, either);
       case 9 -> new Move(run, either, job());
-      case 10 -> new Cancel(either, soonOrNow());
+      case 10 -> new Cancel(either, soonOrNow(), /* freesKey= */ false);
       case 11 -> new Delete(soonOrNow());
       case 12 -> new Redrive(job());
       case 13 -> new Displace("displaced: x");

@@ -1,17 +1,15 @@
 package io.tidewater.gateway.api;
 
 import io.tidewater.client.core.CallName;
-import io.tidewater.client.core.Caller;
+import io.tidewater.gateway.cluster.RequestCaller;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Request;
-import io.tidewater.protocol.access.FinishedOperation;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A caller that numbers the steps of its removal, so that a lost reply loses no count. */
-record StepCaller(Request request, CallName name) implements Caller {
+record StepCaller(Request request, CallName name) implements RequestCaller {
   private static final String HEADER = "tidewater-step";
   private static final Pattern FORM =
       Pattern.compile("(\\p{XDigit}{16}),([1-9][0-9]{0,6}),([1-9][0-9]{0,3})");
@@ -32,11 +30,6 @@ record StepCaller(Request request, CallName name) implements Caller {
             Long.parseUnsignedLong(parts.group(1), 16),
             Integer.parseInt(parts.group(2)),
             Integer.parseInt(parts.group(3))));
-  }
-
-  @Override
-  public Consumer<FinishedOperation> auditor() {
-    return request.auditor();
   }
 
   @Override

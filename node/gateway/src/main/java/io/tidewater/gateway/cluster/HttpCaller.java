@@ -3,17 +3,14 @@ package io.tidewater.gateway.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.client.core.CallName;
-import io.tidewater.client.core.Caller;
 import io.tidewater.gateway.http.Request;
-import io.tidewater.protocol.access.FinishedOperation;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The sender of one request, who may give up on it and repeat it at another node. */
-final class HttpCaller implements Caller {
+final class HttpCaller implements RequestCaller {
 
   private static final Pattern SDKS_ATTEMPT = Pattern.compile("\\battempt=([1-9][0-9]{0,3})\\b");
 
@@ -25,13 +22,8 @@ final class HttpCaller implements Caller {
   }
 
   @Override
-  public boolean waits() {
-    return request.isAwaited();
-  }
-
-  @Override
-  public Consumer<FinishedOperation> auditor() {
-    return request.auditor();
+  public Request request() {
+    return request;
   }
 
   /** An AWS SDK names each call, and numbers its tries. */

@@ -5,18 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.AsyncAdmin;
-import io.tidewater.client.core.Caller;
+import io.tidewater.gateway.cluster.RequestCaller;
 import io.tidewater.gateway.http.Request;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.access.FinishedOperation;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param name that of the SDK's call, which its copies share
  */
 record Deleting(SqsCall call, String queue, AsyncAdmin admin, @Nullable String name) {
-  private record Unnamed(Request request) implements Caller {
-    @Override
-    public boolean waits() {
-      return request.isAwaited();
-    }
-
-    @Override
-    public Consumer<FinishedOperation> auditor() {
-      return request.auditor();
-    }
-  }
+  private record Unnamed(Request request) implements RequestCaller {}
 
   private Deleting(SqsCall call, String queue, @Nullable String name) {
     this(call, queue, call.cluster().admin().onBehalfOf(new Unnamed(call.request())), name);

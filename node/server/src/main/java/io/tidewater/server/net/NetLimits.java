@@ -13,10 +13,6 @@ public record NetLimits(
     int connectionsMax, long socketBytes, long unansweredEnqueueBytes, IntSupplier descriptors) {
   private static final int PEER_CONNECTIONS_MAX = 4_096;
 
-  public NetLimits(int connectionsMax, long socketBytes, long unansweredEnqueueBytes) {
-    this(connectionsMax, socketBytes, unansweredEnqueueBytes, () -> Integer.MAX_VALUE);
-  }
-
   /**
    * The clients of each port, while the other has few.
    *

@@ -51,7 +51,7 @@ class PeersTest implements Acceptor, Receiver {
               () -> {
                 throw new AssertionError("nothing is delivered");
               });
-      var limits = new NetLimits(100, 64 << 20, 64 << 20);
+      var limits = new NetLimits(100, 64 << 20, 64 << 20, () -> Integer.MAX_VALUE);
       new Peers(
               idle,
               idle,

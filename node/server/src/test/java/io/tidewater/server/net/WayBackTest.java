@@ -102,7 +102,7 @@ class WayBackTest implements Acceptor {
             () -> {
               throw new AssertionError("the loop is not started");
             });
-    var limits = new NetLimits(100, 64 << 20, 64 << 20);
+    var limits = new NetLimits(100, 64 << 20, 64 << 20, () -> Integer.MAX_VALUE);
     var open = new Security(null, null, "localhost");
     return new Peers(
         idle, idle, loops, wire, book, clock, open, limits, (_, _) -> Optional.empty());

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks, from one ID's records as they come from the newest, the one to show for each queue. */
@@ -66,11 +65,6 @@ public final class Search {
     }
     // The latest hides the others even once it has expired.
     return best.values().stream().filter(this::isKept).toList();
-  }
-
-  /** After a run: each queue's latest, expired or not, and the kept one that it hides, if any. */
-  List<JobView> ends() {
-    return Stream.concat(best.values().stream(), bestKept.values().stream()).distinct().toList();
   }
 
   private boolean isKept(JobView view) {

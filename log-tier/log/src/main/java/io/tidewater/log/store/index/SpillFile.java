@@ -253,10 +253,6 @@ public final class SpillFile {
     return singleReads;
   }
 
-  public static SpillFile empty(long id, long first, long last, long bytes, long nowMillis) {
-    return empty(id, first, last, bytes, null, null, nowMillis);
-  }
-
   /** Lies where this one does, and has no jobs yet. */
   public SpillFile emptied(long nowMillis) {
     return empty(id, first, last, bytes, kept, owedRow(), nowMillis);

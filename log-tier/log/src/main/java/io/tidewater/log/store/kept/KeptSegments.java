@@ -211,10 +211,6 @@ public final class KeptSegments {
     }
   }
 
-  public List<String> names() {
-    return segments.keySet().stream().map(SpillNames::ofKept).toList();
-  }
-
   public void tick() {
     compaction.tick(platform.clock().monotonicMillis(), this::firstHotSegment);
     deleter.tick(() -> space.isShort() || !space.canKeep(2 * groupBytes()));

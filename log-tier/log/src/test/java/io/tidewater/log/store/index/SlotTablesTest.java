@@ -54,7 +54,7 @@ class SlotTablesTest {
 
   private SpillFile write(Index index, int id, SplittableRandom random) throws IOException {
     long first = id * 10_000L;
-    SpillFile file = SpillFile.empty(id, first, first + 6_000, 0, 0);
+    SpillFile file = SpillFile.empty(id, first, first + 6_000, 0, null, null, 0);
     double density = random.nextDouble(0.3, 1.3);
     List<Rows.Slot> slots = new ArrayList<>();
     for (long sequence = first; sequence <= file.last(); sequence++) {
