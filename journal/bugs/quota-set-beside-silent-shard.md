@@ -17,4 +17,12 @@ A healthy shard cannot tell them apart. Saving the job passes the quota in the s
 **Tried next.** Each shard kept its allowance less the whole cut, which needs no word from any other. On three shards a quota that was lowered by a tenth then took jobs, and no quota test broke. One that was halved still took none.
 It was undone. It helps only a cut below one shard's share, and never a first quota. And by reading, a shard that had missed a time without any quota would use an allowance that no longer bounds the others.
 
-**Test.** `QueueQuotaAcrossShardsTest.aQuotaThatIsLoweredBesideASilentShardStopsNoOther` is expected to fail.
+**Fixed for a lowered quota.** The first option was rejected too soon. The silent shard's allowance need not be known: it is at most the former quota less the others' allowances.
+So the shards that answer can bear the whole cut *together*, where the last attempt had each bear it alone. Each reports its void allowance (a `Surrender`) to the first pass that counts it, and to no other.
+A pass that is incomplete after 300 ms shares what those leave. As only one pass ever has a surrender, that needs no single owner, so the shard after the queue's home does it if the home is the silent one. Nothing new is stored.
+
+On three shards a quota that was halved now takes jobs up to within 4% of it, whichever shard is silent, and with that shard's allowance used. A second cut first failed, as the home's pass for the earlier quota lasted 2 s, and was not replaced.
+
+**What is left.** A first quota, and a cut to less than the silent shard may hold, are the case above, in which only `unknown` is right. A surrender is also lost with its pass, as in a failover at that moment.
+
+**Tests.** `QueueQuotaAcrossShardsTest.aQuotaThatIsLoweredBesideASilentShardStopsNoOther` and the one after it. `norDoesAFirstQuota` is expected to fail.

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the quotas of the queues whose home is this shard. It keeps nothing between two
@@ -23,6 +24,9 @@ import java.util.function.Supplier;
 public final class Divider {
   /** Older reports would make a queue seem full that has drained since. */
   private static final long PASS_MILLIS_MAX = 2_000;
+
+  /** After a quota is lowered, those that have reported wait this long for the rest. */
+  public static final long PATIENCE_MILLIS = 300;
 
   private record Report(int leader, BytesCounted message) {
     Holding holding() {
@@ -52,7 +56,10 @@ public final class Divider {
 
   /** The first pass recalls nothing, so that beside a silent shard all keep what they have. */
   public void divide(String queue, long quotaBytes) {
-    if (isHomeOf(queue) && !passes.containsKey(queue)) {
+    Pass last = passes.get(queue);
+    // No shard answers a pass for another quota.
+    boolean isUnderWay = last != null && (last.isComplete || last.quotaBytes == quotaBytes);
+    if ((isHomeOf(queue) || isDeputyOf(queue)) && !isUnderWay) {
       new Pass(queue, quotaBytes, Recall.NOTHING).start();
     }
   }
@@ -66,7 +73,20 @@ public final class Divider {
 
   public void tick() {
     passes.values().removeIf(Pass::isOverdue);
+    passes.values().removeIf(Pass::dividesSurrenders);
     passes.values().forEach(Pass::askIfDue);
+  }
+
+  /** The shard after the queue's home, which divides {@link Surrender}s if that one is silent. */
+  public static ClusterMap.@Nullable Shard deputyOf(String queue, Topology topology) {
+    List<ClusterMap.Shard> shards = topology.shards();
+    ClusterMap.Shard home = topology.shardOf(JobKey.hashOf(queue));
+    return home == null ? null : shards.get((shards.indexOf(home) + 1) % shards.size());
+  }
+
+  private boolean isDeputyOf(String queue) {
+    ClusterMap.Shard deputy = deputyOf(queue, topology.get());
+    return deputy != null && deputy.id() == home;
   }
 
   private boolean isHomeOf(String queue) {
@@ -101,6 +121,17 @@ public final class Divider {
 
     boolean isOverdue() {
       return !isComplete && now() - startedAtMillis > PASS_MILLIS_MAX;
+    }
+
+    /** Returns whether that has ended it. */
+    boolean dividesSurrenders() {
+      if (isComplete || now() - startedAtMillis < PATIENCE_MILLIS) {
+        return false;
+      }
+      List<Report> inTurn = List.copyOf(reports.values());
+      List<Grant> grants = Surrender.grantsOf(quotaBytes, inTurn.stream().map(Report::holding).toList());
+      send(inTurn, grants);
+      return !grants.isEmpty();
     }
 
     /** A split's child is asked too, as it serves its range before the map says so. */
@@ -138,14 +169,16 @@ public final class Divider {
         new Pass(queue, quotaBytes, next).start();
       } else if (isHomeOf(queue)) {
         // Any later home then counts after this one, and so sees each grant or voids it.
-        afterCommit.execute(() -> send(inTurn, division.grants()));
+        afterCommit.execute(() -> {
+          passes.remove(queue);
+          send(inTurn, division.grants());
+        });
       } else {
         passes.remove(queue);
       }
     }
 
     private void send(List<Report> inTurn, List<Grant> grants) {
-      passes.remove(queue);
       for (int i = 0; i < grants.size(); i++) {
         BytesCounted to = inTurn.get(i).message();
         var allowed = new QuotaMessage.Allowed(to.counted(), queue, to.ticket(), grants.get(i));

@@ -1,13 +1,15 @@
 package io.tidewater.log.quota;
 
 import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.wire.Extension;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's report on a queue.
  *
  * @param wantedBytes of the jobs that wait there for room
  */
-public record Holding(Hashes hashes, long heldBytes, long wantedBytes, long allowedBytes) {
+public record Holding(Hashes hashes, long heldBytes, long wantedBytes, long allowedBytes, @Extension(value = 6340, advisory = true) @Nullable Surrender surrender) {
   long neededBytes() {
     return heldBytes + wantedBytes;
   }

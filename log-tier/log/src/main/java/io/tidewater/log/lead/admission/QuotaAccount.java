@@ -3,9 +3,11 @@ package io.tidewater.log.lead.admission;
 import io.tidewater.consensus.Group;
 import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.lead.admission.QueueQuotas.Verdict;
+import io.tidewater.log.quota.Divider;
 import io.tidewater.log.quota.Grant;
 import io.tidewater.log.quota.Holding;
 import io.tidewater.log.quota.QuotaMessage;
+import io.tidewater.log.quota.Surrender;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.platform.Platform;
@@ -50,7 +52,7 @@ final class QuotaAccount {
 
   private record Admitted(long sequence, int bytes) {}
 
-  private record Report(long pass, long ticket, long atMillis) {}
+  private record Report(long pass, long ticket, long atMillis, @Nullable Surrender surrender) {}
 
   private final String queue;
   private final Shard shard;
@@ -80,6 +82,7 @@ final class QuotaAccount {
     if (bytes != quotaBytes) {
       quotaBytes = bytes;
       lastReport = null;
+      isUnanswered = false;
       room = Grant.Room.ENOUGH;
       endAsking();
     }
@@ -145,20 +148,22 @@ final class QuotaAccount {
     if (request.quotaBytes() != quotaBytes || held.isEmpty()) {
       return;
     }
+    Surrender voided = surrender();
     long allowed = request.recall().leaves(allowedBytes(), held.getAsLong() + wantedBytes());
     if (allowed != allowance().bytes() || !isCurrent()) {
       log(allowanceOf(allowed, null));
     }
     room = Grant.Room.ENOUGH;
     if (lastReport == null || lastReport.pass() != request.pass()) {
-      lastReport = new Report(request.pass(), shard.platform.random().nextLong(), now());
+      lastReport = new Report(request.pass(), shard.platform.random().nextLong(), now(), voided);
     }
     long ticket = lastReport.ticket();
+    Surrender surrender = lastReport.surrender();
     Hashes hashes = shard.hashes.get();
     shard.proposals.afterCommit(() -> {
       OptionalLong heldNow = heldBytes();
       if (heldNow.isPresent() && hashes.equals(shard.hashes.get())) {
-        var holding = new Holding(hashes, toReport(heldNow.getAsLong()), wantedBytes(), allowed);
+        var holding = new Holding(hashes, toReport(heldNow.getAsLong()), wantedBytes(), allowed, surrender);
         var report =
             new QuotaMessage.BytesCounted(
                 request.home(), queue, request.pass(), shard.id, ticket, holding);
@@ -242,11 +247,24 @@ final class QuotaAccount {
 
   private void send() {
     askAgainAtMillis = now() + QuotaMessage.RESEND_MILLIS;
-    ClusterMap.Shard home = shard.topology.get().shardOf(JobKey.hashOf(queue));
-    if (home != null) {
-      var wanted = new QuotaMessage.DivisionWanted(home.id(), queue);
-      home.replicas().forEach(node -> shard.platform.network().send(node, wanted));
+    sendTo(shard.topology.get().shardOf(JobKey.hashOf(queue)));
+    if (surrender() != null && now() - askedAtMillis >= Divider.PATIENCE_MILLIS) {
+      sendTo(Divider.deputyOf(queue, shard.topology.get()));
     }
+  }
+
+  private void sendTo(ClusterMap.@Nullable Shard divider) {
+    if (divider != null) {
+      var wanted = new QuotaMessage.DivisionWanted(divider.id(), queue);
+      divider.replicas().forEach(node -> shard.platform.network().send(node, wanted));
+    }
+  }
+
+  /** Null unless the quota was lowered, and no pass has counted this shard since. */
+  private @Nullable Surrender surrender() {
+    return allowance().quotaBytes() > quotaBytes && isOfThisRange()
+        ? new Surrender(allowance().quotaBytes(), allowance().bytes())
+        : null;
   }
 
   private void endAsking() {

@@ -42,7 +42,6 @@ class QueueQuotaAcrossShardsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "quota-set-beside-silent-shard", withExceptions = AssertionError.class)
   void aQuotaThatIsLoweredBesideASilentShardStopsNoOther() {
     cluster
         .world
@@ -54,7 +53,46 @@ class QueueQuotaAcrossShardsTest {
     assertThat(user.answers).containsOnly(SAVED);
   }
 
-  /** To the other shards this looks just the same. */
+  /** One of them is the queue's home. The silent shard has filled as much as it may. */
+  @ParameterizedTest(name = "node {0} is silent")
+  @ValueSource(ints = {1, 2, 3})
+  void whicheverThatIsTheOthersShareWhatIsSurelyFreeThroughTwoCuts(int silent) {
+    cluster
+        .world
+        .network()
+        .tap((from, to, each) -> !(each instanceof QuotaMessage) || (from != silent && to != silent));
+    assertThat(user.enqueue(on(silent), 330_000)).isEqualTo(SAVED);
+    for (int quotaBytes : List.of(800_000, 500_000)) {
+      user.setQuota(quotaBytes);
+      assertThat(user.enqueue(on(silent % 3 + 1), 100)).isEqualTo(SAVED);
+    }
+    assertThat(user.answers).containsOnly(SAVED);
+
+    for (int i = 0; i < 40; i++) {
+      user.send(on(silent).negate(), 10_000);
+      cluster.world.runFor(50);
+    }
+    cluster.world.runFor(3_000);
+    assertThat(user.heldBytes()).isBetween(480_000L, 500_000L);
+  }
+
+  /** Nothing then bounds what the silent shard holds. */
+  @Test
+  @ExpectedToFail(value = "quota-set-beside-silent-shard", withExceptions = AssertionError.class)
+  void norDoesAFirstQuota() {
+    user.liftQuota();
+    cluster.world.runFor(500);
+    cluster
+        .world
+        .network()
+        .tap((from, to, each) -> !(each instanceof QuotaMessage) || (from != 3 && to != 3));
+    user.setQuota(QUOTA_BYTES);
+    user.send(on(2), 100);
+    cluster.world.runFor(3_000);
+    assertThat(user.answers).containsOnly(SAVED);
+  }
+
+  /** To the other shards this looks just like an empty one. */
   @Test
   void norIsItPassedIfTheSilentShardHoldsMore() {
     cluster
