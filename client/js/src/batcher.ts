@@ -23,6 +23,11 @@ const HURRIED_BATCHES_MAX = 8;
 /** A batch of outcomes that takes longer no longer counts, so that it holds up no renewal. */
 const STRAGGLER_MS = 500;
 
+/** A batch of jobs that has no answer after so long, and after the time that a thin link needs for it, is passed. */
+const HUNG_MS = 1000;
+const THIN_LINK_BYTES_PER_MS = 64;
+const PASS_GRID_MS = 50;
+
 interface Sending {
   /** With this, an outcome waits for no other batch. It is called once a socket has it. */
   written?: () => void;
@@ -147,14 +152,54 @@ export class Batcher {
   }
 
   async #settle(batch: Item[]): Promise<void> {
-    let open = await this.#try(batch);
+    let open = await this.#tryAndPass(batch);
     for (let failures = 1; open.length > 0 || this.#held.length > 0; failures++) {
       await sleep(pauseMs(failures));
       if (this.#fence) open = this.#nextTry(open);
       const count = open.length;
-      open = await this.#try(open);
+      open = await this.#tryAndPass(open);
       if (open.length < count) failures = 0;
     }
+  }
+
+  /** While a try of jobs hangs, those that need not follow it go beside it. They keep their places in line until they have results. */
+  async #tryAndPass(batch: Item[]): Promise<Item[]> {
+    const oldest = batch[0];
+    if (!this.#fence || !oldest) return this.#try(batch);
+    const floor = Math.min(oldest.serial, this.#held[0]?.serial ?? Infinity);
+    let isOut = true;
+    let passing: Promise<Item[]> | undefined;
+    const pass = async () => {
+      // Once jobs have been given up, only a floor above them keeps a late copy from undoing a later job.
+      while (isOut && this.#open.has(oldest)) {
+        const others = this.#freeOf(batch);
+        passing = this.#try(others, floor);
+        if ((await passing).length === others.length) await sleep(others.length ? HUNG_MS : PASS_GRID_MS, undefined, { ref: false });
+      }
+    };
+    const alarm = setTimeout(pass, HUNG_MS + batch.reduce((sum, { json }) => sum + json.length, 0) / THIN_LINK_BYTES_PER_MS);
+    const again = await this.#try(batch);
+    isOut = false;
+    clearTimeout(alarm);
+    await passing;
+    return again;
+  }
+
+  /** A batch of waiting jobs that have no tie to this batch, or to any job that stays behind. */
+  #freeOf(hung: Item[]): Item[] {
+    const ties = new Set([...hung, ...this.#held].flatMap((item) => item.ties));
+    const free: Item[] = [];
+    let bytes = this.#bodyOf([]).length;
+    for (let i = this.#taken, item = this.#waiting[i]; item && free.length < BATCH_ITEMS_MAX; item = this.#waiting[++i]) {
+      if (item.mayBeDone || item.ties.some((tie) => ties.has(tie))) {
+        for (const tie of item.ties) ties.add(tie);
+      } else if (this.#open.has(item)) {
+        bytes += bytesOf([item]);
+        if (free.length > 0 && bytes > BATCH_BYTES_MAX) break;
+        free.push(item);
+      }
+    }
+    return free;
   }
 
   /** The oldest jobs go first, as shards forget what is below a batch. If a node has answered, they leave half to new ones. */
@@ -203,19 +248,21 @@ export class Batcher {
     return batch.length > 0;
   }
 
-  /** Returns the items that are to be sent again. */
-  async #try(items: Item[]): Promise<Item[]> {
-    const batch = items.filter((item) => (this.#fence ? !this.#giveUpIfLate(item) : this.#open.has(item)));
+  /** Returns the items that are to be sent again. A batch that passes a hung one has that one's `floor`. */
+  async #try(items: Item[], floor?: number): Promise<Item[]> {
+    const batch = items.filter((item) => this.#open.has(item) && !(this.#fence && this.#giveUpIfLate(item)));
     // No batch may start above a job that is held.
-    if (batch.length === 0 || (batch[0] as Item).serial > (this.#held[0]?.serial ?? Infinity)) return batch;
+    if (batch.length === 0 || (floor ?? (batch[0] as Item).serial) > (this.#held[0]?.serial ?? Infinity)) return batch;
     this.#wasAnswered = false;
     const sentAt = Date.now();
     let verdicts: (Result | TidewaterError)[];
     try {
-      verdicts = await (this.window?.carry(bytesOf(batch), () => this.#post(batch)) ?? this.#post(batch));
+      verdicts = await (this.window?.carry(bytesOf(batch), () => this.#post(batch)) ?? this.#post(batch, floor));
       this.#noteAnswered(batch, verdicts);
     } catch (thrown) {
       const error = thrown instanceof TidewaterError ? thrown : new Unknown('unavailable', String(thrown));
+      // Earlier nodes refuse a floor.
+      if (floor && error instanceof NotDone) return batch;
       if (batch.length > 1 && error instanceof NotDone && ['invalid', 'too_large'].includes(error.code)) {
         // A value of the wrong type, or a proxy's limit, refuses the whole request. Its parts may pass.
         const rest = batch.splice(batch.length >> 1);
@@ -255,10 +302,10 @@ export class Batcher {
     return `{"${this.field}":[${batch.map(({ json }) => json)}]}`;
   }
 
-  async #post(batch: Item[]): Promise<(Result | TidewaterError)[]> {
+  async #post(batch: Item[], floor?: number): Promise<(Result | TidewaterError)[]> {
     const body = this.#bodyOf(batch);
     const serials = batch.map(({ serial }) => serial);
-    const headers = this.#fence?.headersFor(serials, batch.map(({ mayBeDone }) => mayBeDone).lastIndexOf(true) + 1);
+    const headers = this.#fence?.headersFor(serials, batch.map(({ mayBeDone }) => mayBeDone).lastIndexOf(true) + 1, floor);
     const { results } = await this.nodes.post(`/v1/${this.field}`, body, undefined, {
       headers: headers && { ...headers, 'tidewater-trace': 'per-job' },
       heard: (reply) => this.#fence?.learn(reply['tidewater-time']),

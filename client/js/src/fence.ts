@@ -10,13 +10,13 @@ export class Fence {
   /** Whether any try has had no definite answer. */
   inDoubt = false;
 
-  /** The serials ascend, and no lower one awaits its result. Any of the first `resent` may have been saved. */
-  headersFor(serials: number[], resent: number): Record<string, string> {
+  /** The serials ascend. None below the first, or below `floor`, awaits its result. Any of the first `resent` may have been saved. */
+  headersFor(serials: number[], resent: number, floor?: number): Record<string, string> {
     const steps = serials.map((serial, i) => serial - (serials[i - 1] ?? 0));
     while (steps.length > 1 && steps.at(-1) === 1) steps.pop();
     return {
       'tidewater-sender': this.#sender,
-      'tidewater-serials': steps.join(),
+      'tidewater-serials': (floor ? `${floor};` : '') + steps.join(),
       'tidewater-time': String(Math.round(performance.now() + this.#clockOffsetMs)),
       ...(this.inDoubt && { 'tidewater-resent': String(resent) }),
     };

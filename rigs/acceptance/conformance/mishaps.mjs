@@ -71,6 +71,12 @@ const cases = {
     await new Promise((resolve) => setTimeout(resolve, 200));
     await client.enqueue({ type: 't', queue });
   },
+  async passed() {
+    const first = client.enqueue({ type: 't', queue, id: 'first', orderKey: 'key' });
+    await new Promise((resolve) => setTimeout(resolve, 200));
+    const second = client.enqueue({ type: 't', queue, id: 'second', orderKey: 'key' });
+    await Promise.all([first, second, client.enqueue({ type: 't', queue, id: 'other' })]);
+  },
   async crowded() {
     const stuck = Array.from({ length: 1500 }, (_, i) => client.enqueue({ type: 't', queue, id: `stuck${i}`, orderKey: `key${i}` }));
     const tied = client.enqueue({ type: 't', queue, id: 'tied', orderKey: 'key900' });

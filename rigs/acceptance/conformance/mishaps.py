@@ -74,6 +74,11 @@ match case:
         client.submit("t", queue=queue, id="stuck")
         threading.Event().wait(0.2)
         client.enqueue("t", queue=queue)
+    case "passed":
+        client.submit("t", queue=queue, id="first", order_key="key")
+        threading.Event().wait(0.2)
+        client.submit("t", queue=queue, id="second", order_key="key")
+        client.enqueue("t", queue=queue, id="other")
     case "crowded":
         for i in range(1500):
             client.submit("t", queue=queue, id=f"stuck{i}", order_key=f"key{i}")

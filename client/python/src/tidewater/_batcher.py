@@ -37,6 +37,11 @@ STRAGGLER_S = 0.5
 
 EXPIRY_GRID_S = 0.01
 
+# A batch of jobs that has no answer after so long, and after the time that a thin link needs for it, is passed.
+HUNG_S = 1.0
+THIN_LINK_BYTES_PER_S = 64_000
+PASS_GRID_S = 0.05
+
 # More senders, for items that someone waits to see written. Each takes one of a node's connections.
 HURRIED_SENDERS = 6
 
@@ -58,6 +63,12 @@ class _Item:
     has_ended: bool = False
     # By the calendar, which also counts the time for which the machine was suspended.
     resend_until: float = math.inf
+
+
+@dataclass
+class _Try:
+    batch: list[_Item]
+    hangs_at: float
 
 
 class _Sender(threading.Thread):
@@ -82,6 +93,9 @@ class Batcher:
         # Jobs that wait out this try, so that those of a stopped shard leave room for the others.
         self._held: list[_Item] = []
         self._was_answered = False
+        self._out: _Try | None = None
+        self._is_trying = threading.Event()
+        self._passing = threading.Lock()
         self._last_serial = 0
         self._open: dict[int, _Item] = {}
         # What became of the last try, if it failed.
@@ -94,6 +108,7 @@ class Batcher:
             self._start(self._send)
         if self._fence:
             self._start(self._expire)
+            self._start(self._pass)
 
     def send(
         self,
@@ -147,6 +162,7 @@ class Batcher:
             self._added.notify_all()
         self.flush()
         self._drained.set()
+        self._is_trying.set()
 
     def _start(self, task: Callable[[], None]) -> _Sender:
         sender = _Sender(target=task, name=f"tidewater-{self._field}", daemon=True)
@@ -206,10 +222,59 @@ class Batcher:
 
     def _settle(self, batch: list[_Item]) -> None:
         failures = 0
-        while (again := self._try(batch)) or self._held:
+        while (again := self._try_and_pass(batch)) or self._held:
             failures = 1 if len(again) < len(batch) else failures + 1
             time.sleep(pause_s(failures))
             batch = self._next_try(again) if self._fence else again
+
+    def _try_and_pass(self, batch: list[_Item]) -> list[_Item]:
+        if not self._fence or not batch:
+            return self._try(batch)
+        carry_s = sum(len(item.text) for item in batch) / THIN_LINK_BYTES_PER_S
+        self._out = _Try(batch, time.monotonic() + HUNG_S + carry_s)
+        self._is_trying.set()
+        again = self._try(batch)
+        self._out = None
+        with self._passing:
+            return again
+
+    def _pass(self) -> None:
+        """While a try of jobs hangs, those that need not follow it go beside it.
+
+        They keep their places in line until they have results.
+        """
+        pause = PASS_GRID_S
+        while self._is_trying.wait():
+            self._is_trying.clear()
+            while self._out and not self._drained.wait(pause):
+                with self._passing:
+                    out = self._out
+                    # Once jobs are given up, only a floor above them keeps a late copy from undoing a later job.
+                    if not out or time.monotonic() < out.hangs_at or out.batch[0].has_ended:
+                        pause = PASS_GRID_S
+                    elif others := self._free_of(out.batch):
+                        floor = min(item.serial for item in out.batch[:1] + self._held[:1])
+                        pause = HUNG_S if len(self._try(others, floor)) == len(others) else 0
+                    else:
+                        pause = PASS_GRID_S
+            if self._drained.is_set():
+                return
+
+    def _free_of(self, hung: list[_Item]) -> list[_Item]:
+        """A batch of waiting jobs that have no tie to this batch, or to any job that stays behind."""
+        ties = {tie for item in hung + self._held for tie in item.ties}
+        free: list[_Item] = []
+        size = len(self._body_of([]))
+        with self._added:
+            for item in self._waiting:
+                if item.may_be_done or not ties.isdisjoint(item.ties):
+                    ties |= item.ties
+                elif not item.has_ended:
+                    size += len(item.text) + 1
+                    if len(free) == BATCH_ITEMS_MAX or (free and size > BATCH_BYTES_MAX):
+                        break
+                    free.append(item)
+        return free
 
     def _next_try(self, again: list[_Item]) -> list[_Item]:
         """The oldest jobs go first, as shards forget what is below a batch.
@@ -248,19 +313,21 @@ class Batcher:
                 batch.append(self._waiting.popleft())
         return batch
 
-    def _try(self, batch: list[_Item]) -> list[_Item]:
-        """Returns the items that are to be sent again."""
+    def _try(self, batch: list[_Item], floor: int = 0) -> list[_Item]:
+        """Returns the items that are to be sent again. A batch that passes a hung one has that one's `floor`."""
         batch = self._without_late(batch) if self._fence else [item for item in batch if not item.has_ended]
         # No batch may start above a job that is held.
-        if not batch or (self._held and batch[0].serial > self._held[0].serial):
+        if not batch or (self._held and (floor or batch[0].serial) > self._held[0].serial):
             return batch
         self._was_answered = False
         sent_at = time.time()
         try:
-            post = partial(self._post, batch)
+            post = partial(self._post, batch, floor)
             verdicts = self._window.carry(sum(len(item.text) for item in batch), post) if self._window else post()
             self._note_answered(batch, verdicts)
         except TidewaterError as error:
+            if floor and isinstance(error, NotDone):  # Earlier nodes refuse a floor.
+                return batch
             if len(batch) > 1 and isinstance(error, NotDone) and error.code in ("invalid", "too_large"):
                 # A value of the wrong type, or a proxy's limit, refuses the whole request. Its parts may pass.
                 half = len(batch) // 2
@@ -318,11 +385,12 @@ class Batcher:
     def _body_of(self, batch: list[_Item]) -> bytes:
         return b'{"%s":[%s]}' % (self._field.encode(), b",".join(item.text for item in batch))
 
-    def _post(self, batch: list[_Item]) -> list[Verdict]:
+    def _post(self, batch: list[_Item], floor: int) -> list[Verdict]:
         body = self._body_of(batch)
         resent = max((i + 1 for i, item in enumerate(batch) if item.may_be_done), default=0)
         serials = [item.serial for item in batch]
-        headers = self._fence.headers_for(serials, resent) | {"Tidewater-Trace": "per-job"} if self._fence else None
+        trace = {"Tidewater-Trace": "per-job"}
+        headers = self._fence.headers_for(serials, resent, floor) | trace if self._fence else None
         heard = self._fence.learn if self._fence else None
         written = partial(_note_written, batch)
         results = self._nodes.post(f"/v1/{self._field}", body, headers=headers, heard=heard, written=written)["results"]

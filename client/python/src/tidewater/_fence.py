@@ -18,14 +18,17 @@ class Fence:
         # Whether any try has had no definite answer.
         self.in_doubt = False
 
-    def headers_for(self, serials: Sequence[int], resent: int) -> dict[str, str]:
-        """The serials ascend, and no lower one awaits its result. Any of the first `resent` may have been saved."""
+    def headers_for(self, serials: Sequence[int], resent: int, floor: int = 0) -> dict[str, str]:
+        """The serials ascend. None below the first, or below `floor`, awaits its result.
+
+        Any of the first `resent` may have been saved.
+        """
         steps = [serial - before for serial, before in zip(serials, [0, *serials])]
         while len(steps) > 1 and steps[-1] == 1:
             steps.pop()
         return {
             "Tidewater-Sender": self._sender,
-            "Tidewater-Serials": ",".join(map(str, steps)),
+            "Tidewater-Serials": (f"{floor};" if floor else "") + ",".join(map(str, steps)),
             "Tidewater-Time": str(round((time.monotonic() + self._clock_offset) * 1000)),
             **({"Tidewater-Resent": str(resent)} if self.in_doubt else {}),
         }

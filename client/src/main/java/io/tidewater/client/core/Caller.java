@@ -28,6 +28,11 @@ public interface Caller {
   /** Asked before each try, on the client's thread. Once false, it stays so. */
   boolean waits();
 
+  /** If not, a job whose shard has long had no leader is unknown at once. */
+  default boolean waitsForLeaders() {
+    return true;
+  }
+
   /**
    * The name under which it would repeat its one sweep elsewhere, if any. Always the same object.
    */

@@ -32,6 +32,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
     boolean isPassedOn;
 
     Caller caller = Caller.PATIENT;
+    boolean waitsForLeaders = true;
 
     /** One has run out of time. Its caller may repeat it, so no later one may go ahead. */
     boolean isLate;
@@ -89,6 +90,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
       IntFunction<ClientCore.EnqueueListener> listeners) {
     Group group = new Group();
     group.isPassedOn = origins != null;
+    group.waitsForLeaders = caller.waitsForLeaders();
     // Other jobs replace nothing, and their producer may not care to wait for the answer.
     if (jobs.stream().anyMatch(NewJob::runsAgain)) {
       group.caller = caller;
@@ -145,7 +147,7 @@ final class Enqueues extends Batcher<Enqueues.Pending> {
    */
   @Override
   void leaderless(Pending pending) {
-    if (!pending.origin.equals(Origin.NONE)) {
+    if (!pending.origin.equals(Origin.NONE) || !pending.group.waitsForLeaders) {
       pending.isSentBack = true;
       inFlight.fail(pending, Failure.UNAVAILABLE, "its shard has no leader");
     }

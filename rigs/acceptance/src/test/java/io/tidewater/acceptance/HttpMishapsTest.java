@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -272,7 +271,6 @@ class HttpMishapsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "down-shard-ends-other-leases", withExceptions = AssertionError.class)
   void aJobForAStoppedShardHoldsUpNoOtherEnqueue() throws Exception {
     CountDownLatch others = new CountDownLatch(2);
     try (var proxy = new FaultyProxy(node)) {
@@ -291,6 +289,30 @@ class HttpMishapsTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NODE", "PYTHON"})
+  void aHungJobThatOthersHavePassedIsStillSavedAndBeforeThoseOfItsKey(Client client)
+      throws Exception {
+    CountDownLatch passed = new CountDownLatch(1);
+    List<String> bodies = new CopyOnWriteArrayList<>();
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        if (post.body().contains("first")) {
+          boolean _ = passed.await(15, TimeUnit.SECONDS);
+        }
+        FaultyProxy.Reply reply = post.deliver();
+        bodies.add(post.body() + reply.body());
+        passed.countDown();
+        return reply;
+      });
+      resultsOf(start(client, "passed", proxy.address()));
+    }
+    assertThat(bodies).hasSize(3).allMatch(body -> body.contains("saved"));
+    assertThat(bodies.get(0)).contains("other").doesNotContain("second");
+    assertThat(bodies.get(1)).contains("first");
+    assertThat(bodies.get(2)).contains("second").doesNotContain("other");
+  }
+
   /** The proxy answers as a gateway does beside a shard with no leader, until another job comes. */
   @ParameterizedTest
   @EnumSource(names = {"NODE", "PYTHON"})
@@ -302,7 +324,7 @@ class HttpMishapsTest {
         boolean isStopped = !saved.contains("other");
         long floor =
             Long.parseLong(
-                post.headers().firstValue("Tidewater-Serials").orElseThrow().split(",", 2)[0]);
+                post.headers().firstValue("Tidewater-Serials").orElseThrow().split("[,;]", 2)[0]);
         Set<String> done = Set.copyOf(saved);
         LongStream.range(0, Math.min(floor - 1, 1_500))
             .mapToObj(job -> "stuck" + job)

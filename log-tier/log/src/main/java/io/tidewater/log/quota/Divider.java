@@ -129,7 +129,8 @@ public final class Divider {
         return false;
       }
       List<Report> inTurn = List.copyOf(reports.values());
-      List<Grant> grants = Surrender.grantsOf(quotaBytes, inTurn.stream().map(Report::holding).toList());
+      List<Grant> grants =
+          Surrender.grantsOf(quotaBytes, inTurn.stream().map(Report::holding).toList());
       send(inTurn, grants);
       return !grants.isEmpty();
     }

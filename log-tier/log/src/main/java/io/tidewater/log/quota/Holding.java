@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param wantedBytes of the jobs that wait there for room
  */
-public record Holding(Hashes hashes, long heldBytes, long wantedBytes, long allowedBytes, @Extension(value = 6340, advisory = true) @Nullable Surrender surrender) {
+public record Holding(
+    Hashes hashes,
+    long heldBytes,
+    long wantedBytes,
+    long allowedBytes,
+    @Extension(value = 6340, advisory = true) @Nullable Surrender surrender) {
   long neededBytes() {
     return heldBytes + wantedBytes;
   }

@@ -1,16 +1,17 @@
 package io.tidewater.gateway.api;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.tidewater.client.Receipt;
 import io.tidewater.gateway.cluster.Batches;
 import io.tidewater.gateway.json.JobReader;
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Origin;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -32,7 +33,9 @@ final class JobBatch {
   private final BooleanSupplier isOutOfTime;
   private final List<Receipt> receipts;
 
-  /** The caller will repeat a job whose fate is unknown, so no later slice may go ahead of it. */
+  /** The caller will repeat an unknown job, so none with its ID or order key may go ahead of it. */
+  private final Set<Long> unknownHashes = new HashSet<>();
+
   private boolean ended;
 
   JobBatch(
@@ -81,9 +84,12 @@ final class JobBatch {
 
   private List<Receipt> note(List<Receipt> more) {
     receipts.addAll(more);
-    ended |=
-        slices.hasNext()
-            && (isOutOfTime.getAsBoolean() || more.stream().anyMatch(JobBatch::isUnknown));
+    if (slices.hasNext()) {
+      ended |= isOutOfTime.getAsBoolean();
+      more.stream()
+          .filter(JobBatch::isUnknown)
+          .forEach(receipt -> unknownHashes.add(JobKey.hashOf(receipt.id())));
+    }
     return receipts;
   }
 
@@ -95,14 +101,22 @@ final class JobBatch {
     List<Origin> own = origins.subList(receipts.size(), receipts.size() + items.size());
     return Batches.<Integer, Receipt>apply(
         IntStream.range(0, items.size()).boxed().toList(),
-        i -> refusalOf(items.get(i), own.get(i)),
+        i -> answerWithoutSending(items.get(i), own.get(i)),
         valid -> {
           List<NewJob> jobs = Batches.map(valid, i -> items.get(i).job());
-          return ended
-              ? completedFuture(Batches.map(jobs, JobBatch::unsent))
-              : cluster.apply(
-                  jobs, Batches.map(valid, i -> originOf(items.get(i).job(), own.get(i))));
+          return cluster.apply(
+              jobs, Batches.map(valid, i -> originOf(items.get(i).job(), own.get(i))));
         });
+  }
+
+  private @Nullable Receipt answerWithoutSending(JobReader.Item item, Origin origin) {
+    Receipt refusal = refusalOf(item, origin);
+    if (refusal != null) {
+      return refusal;
+    }
+    boolean followsUnknown =
+        !unknownHashes.isEmpty() && unknownHashes.contains(JobKey.hashOf(item.job().id()));
+    return ended || followsUnknown ? unsent(item.job()) : null;
   }
 
   /** Only a sender's mark can keep the handle that a final job's resend must get. */

@@ -46,7 +46,10 @@ final class JobsApi {
             slices,
             Origins.of(call.request(), slices.size()),
             Origins.isShortLived(call.request()),
-            call.cluster()::passOn,
+            (jobs, origins) ->
+                slices.hasNext()
+                    ? call.cluster().passOnSlice(jobs, origins)
+                    : call.cluster().passOn(jobs, origins),
             count -> BatchesApi.close(call.cluster(), count),
             () -> System.nanoTime() - endNanos > 0)
         .save(heavyWork)

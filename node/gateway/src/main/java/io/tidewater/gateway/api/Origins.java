@@ -35,12 +35,16 @@ final class Origins {
     if (sender == null || serials == null || !sender.matches("\\p{XDigit}{16}")) {
       throw HttpError.invalid(SENDER + " must be 16 hexadecimal digits, and come with " + SERIALS);
     }
-    String[] steps = serials.split(",", -1);
+    int floorEnd = serials.indexOf(';');
+    String[] steps = serials.substring(floorEnd + 1).split(",", -1);
     if (steps.length > Math.max(1, jobs)) {
       throw HttpError.invalid(SERIALS + " has more numbers than there are jobs");
     }
     long id = HexFormat.fromHexDigitsToLong(sender);
-    long floor = positive(SERIALS, steps[0]);
+    long floor = positive(SERIALS, floorEnd < 0 ? steps[0] : serials.substring(0, floorEnd));
+    if (floor > positive(SERIALS, steps[0])) {
+      throw HttpError.invalid(SERIALS + " has a floor above its first serial");
+    }
     String resent = request.header(RESENT);
     if (resent != null && !resent.matches("[0-9]{1,9}")) {
       throw HttpError.invalid(RESENT + " must be a count of jobs");

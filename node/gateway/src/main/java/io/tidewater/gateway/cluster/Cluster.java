@@ -96,6 +96,24 @@ public record Cluster(
     return enqueuer.passOn(jobs, origins, caller);
   }
 
+  /** For jobs that others wait behind, and so must not wait for a shard that has no leader. */
+  public CompletableFuture<List<Receipt>> passOnSlice(List<NewJob> jobs, List<Origin> origins) {
+    return enqueuer.passOn(
+        jobs,
+        origins,
+        new Caller() {
+          @Override
+          public boolean waits() {
+            return caller.waits();
+          }
+
+          @Override
+          public boolean waitsForLeaders() {
+            return false;
+          }
+        });
+  }
+
   /** A poll's jobs, whose leases were granted no sooner than so long after it began. */
   public record Leased(List<Delivery> jobs, long waitedMillis) {}
 

@@ -9,9 +9,11 @@ import io.tidewater.client.Receipt;
 import io.tidewater.client.Receipt.Status;
 import io.tidewater.gateway.json.JobReader;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Origin;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,15 +44,36 @@ class JobBatchTest {
   }
 
   @Test
-  void noSliceGoesAheadOfAJobThatHadNoAnswer() {
-    unanswered = "4";
-    List<Receipt> receipts = save(8, "", "");
+  void laterSlicesPassAJobThatHadNoAnswerButNotWithItsId() {
+    unanswered = "1";
+    List<Receipt> receipts = save(8, job("6", "t"), job("1", "t"));
 
-    assertThat(sent).hasSize(2);
+    assertThat(sent).containsExactly(List.of("0", "1", "2"), List.of("3", "4", "5"), List.of("7"));
     assertThat(receipts)
         .filteredOn(each -> each.status() == Status.UNKNOWN)
         .map(Receipt::id)
-        .containsExactly("4", "6", "7");
+        .containsExactly("1", "1");
+  }
+
+  @Test
+  void norWithItsOrderKey() {
+    String json =
+        "{'jobs':[{'id':'a','order_key':'k','type':'t'},{'id':'b','order_key':'k','type':'t'},{'id':'c','type':'t'}]}";
+    var reader = new JobReader(JobReader.DEFAULT_QUEUE, null, Map.of());
+    var body = ByteBuffer.wrap(json.replace('\'', '"').getBytes(UTF_8));
+    unanswered = OrderedId.whole("k", "a");
+    var batch =
+        new JobBatch(
+            new Slices<>(body, "jobs", reader::read, 1),
+            Collections.nCopies(3, Origin.NONE),
+            false,
+            (jobs, _) -> completedFuture(jobs.stream().map(job -> receiptOf(job.id())).toList()),
+            _ -> new CompletableFuture<>(),
+            () -> false);
+
+    assertThat(batch.save(Runnable::run).join())
+        .map(Receipt::status)
+        .containsExactly(Status.UNKNOWN, Status.UNKNOWN, Status.SAVED);
   }
 
   @Test

@@ -163,7 +163,8 @@ final class QuotaAccount {
     shard.proposals.afterCommit(() -> {
       OptionalLong heldNow = heldBytes();
       if (heldNow.isPresent() && hashes.equals(shard.hashes.get())) {
-        var holding = new Holding(hashes, toReport(heldNow.getAsLong()), wantedBytes(), allowed, surrender);
+        var holding =
+            new Holding(hashes, toReport(heldNow.getAsLong()), wantedBytes(), allowed, surrender);
         var report =
             new QuotaMessage.BytesCounted(
                 request.home(), queue, request.pass(), shard.id, ticket, holding);

@@ -60,7 +60,8 @@ class QueueQuotaAcrossShardsTest {
     cluster
         .world
         .network()
-        .tap((from, to, each) -> !(each instanceof QuotaMessage) || (from != silent && to != silent));
+        .tap((from, to, each) ->
+            !(each instanceof QuotaMessage) || (from != silent && to != silent));
     assertThat(user.enqueue(on(silent), 330_000)).isEqualTo(SAVED);
     for (int quotaBytes : List.of(800_000, 500_000)) {
       user.setQuota(quotaBytes);

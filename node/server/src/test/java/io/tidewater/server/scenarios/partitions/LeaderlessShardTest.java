@@ -20,6 +20,7 @@ import io.tidewater.server.scenarios.SmallCluster;
 import io.tidewater.server.scenarios.partitions.CutOffTest.Poller;
 import io.tidewater.world.Host;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -123,6 +124,48 @@ class LeaderlessShardTest {
       assertThat(saved).containsExactlyInAnyOrderElementsOf(elsewhere);
       assertThat(failures).hasSize(IDS.size() - elsewhere.size()).allMatch(Failure::mayBeDone);
     }
+  }
+
+  @ParameterizedTest(name = "node {0}")
+  @ValueSource(ints = {2, 3})
+  void soIsASliceThatOthersWaitBehind(int dead) {
+    List<String> elsewhere = idsAwayFrom(dead);
+    cluster.host(dead).crash();
+    List<String> saved = new ArrayList<>();
+    List<Failure> failures = new ArrayList<>();
+    var listener =
+        new ClientCore.EnqueueListener() {
+          @Override
+          public void saved(String id, EnqueueResult result) {
+            saved.add(id);
+          }
+
+          @Override
+          public void failed(String id, Failure failure) {
+            failures.add(failure);
+          }
+        };
+    var slice =
+        new Caller() {
+          @Override
+          public boolean waits() {
+            return true;
+          }
+
+          @Override
+          public boolean waitsForLeaders() {
+            return false;
+          }
+        };
+    List<NewJob> jobs =
+        IDS.stream().map(id -> new NewJob(id, "b", "b", 0, 0, Map.of(), new byte[1])).toList();
+    List<Origin> origins = Collections.nCopies(jobs.size(), Origin.NONE);
+
+    client.execute(poller -> poller.core.enqueueAll(jobs, origins, slice, _ -> listener));
+    cluster.world.runFor(2_600);
+
+    assertThat(saved).containsExactlyInAnyOrderElementsOf(elsewhere);
+    assertThat(failures).hasSize(IDS.size() - elsewhere.size()).allMatch(Failure::mayBeDone);
   }
 
   private List<String> idsAwayFrom(int node) {
