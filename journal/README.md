@@ -20,6 +20,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How is a secret replaced with no stop, and who writes an audit line? | [rotating-secrets](rotating-secrets.md) |
 | What does a site's own set-up do to a start? | [starting-anywhere](starting-anywhere.md) |
 | Why does 0.5.0 serve only format 7, and what does its one stop cost? | [one-stop-upgrade](one-stop-upgrade.md) |
+| How much code does nothing reach, and what is written twice? | [unreached-code](unreached-code.md) |
 
 ## Keeping every job
 

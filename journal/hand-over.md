@@ -69,14 +69,3 @@ None of the runs in the table was traced. What their lines for each second show:
   The new suspect is that each subscription now [waits for a round of clocks](bugs/paused-dispatcher-starts-cancelled-job.md), and workers that move open many.
 
 The next step is five traced runs on idle cores, with reruns counted apart.
-
-## What seats did not replace
-
-Four mechanisms were to go with [the seats](seats.md). By reading, and by their own earlier measurements, each still does what seats do not. None was tried without.
-
-| Mechanism | Why it stays |
-|---|---|
-| `Arrivals` | Seats follow the load, which is known only once workers have connected. It lets a crowd widen a new queue first, which `SpreadingTest` requires |
-| `QueueWatch` | It is the planner's measure of that load, and times the seats' steps |
-| Briefings | Seats bring workers, but no knowledge of the slow types. Without it [a return cost 2.3 s and not 0.54](taking-over.md) |
-| Dividing a large worker's slots | With a few large workers, a hash leaves some seats with none. Their queue would have to stay narrow |

@@ -154,12 +154,31 @@ On 27 two-core servers at e5dee800, the longest healthy wait was 2.9 s after a k
 After a zone's return, five of nine nodes led again within 12 s, and the last after 47. Their second leads followed the first within 0.4 s: in mid-move no node says that it leads, which the planner took for a move that had ended.
 That is fixed, and a node now first relieves whichever holder lags most. Neither change has been timed.
 
+## What seats did not replace
+
+Five mechanisms were to go with the seats. Each was switched off by itself in a scratch build of af99385b5, and the tests nearest to it were run once with their own seeds. **Each broke some, so none was deleted.**
+
+| Switched off | What failed | What still needs it |
+|---|---|---|
+| `Arrivals`: it answers at once, and counts nobody | `SpreadingTest`: a crowd's queue had 1 dispatcher where 6 are required | Seats follow the load, which is known only once workers have connected. This lets a crowd widen a new queue first |
+| `QueueWatch`'s widening for lag | `SpreadingTest`: the queue stayed at 1. `PastCapacityTest`: 1,923 dials against a limit of 1,200 | A dispatcher can lag at a load that the width rule takes for small. The rest of the class was left on: it is the planner's only measure of load, and times the seats' steps |
+| The width rule (`Widths`): every busy queue gets the full width | `ManyShardsTest`: a p99 wait of 4,565 ms against a limit of 200. `PastCapacityTest`: a backlog had not cleared after 120 s. Four more check the width itself | Seats say which node has a shard, and not how many nodes there should be |
+| Briefings: none is asked for | `IncidentTest`: the returned node called no type slow, where over 236 are required | Seats bring workers, but no knowledge of the slow types. So the statistics would miss them after each return |
+| Dividing a large worker's slots in `Feeds`: it sits at one dispatcher | Five cases of `SubscriptionTest`, which check the dividing itself. A worker of 90 slots gave one of three dispatchers all of them | With a few large workers, a hash leaves some seats with none. They would have to go round, or their queue stay narrow |
+
+The tests that failed pass with nothing switched off.
+
+Two results are weaker than we had supposed.
+
+- **The wait after a return stayed within its second without briefings,** on the test's one seed. Before seats [it was 2.3 s](taking-over.md). So what they are now shown to give is the cause in the statistics. Many seeds, and nine nodes, would tell whether that is all.
+- **No scenario that we ran needs the dividing.** `SpreadingTest`, `SeatHandOverTest` and `PastCapacityTest` pass without it. Its case is the rate of a few large workers on a wide queue, which was not timed without it.
+
 ## What is left
 
 - [A join and a drain miss their aim](hand-over.md).
 - Steps are timed. The planner does not know that the workers have arrived, only that the node still keeps up.
 - The second lead of a returning node and its first seat may come in the same plan.
-- [Four older mechanisms stay](hand-over.md#what-seats-did-not-replace).
+- [Five older mechanisms stay](#what-seats-did-not-replace).
 - A dead node inside the tree of strikes cuts its branch off until the map changes.
 
 ## A new control leader narrowed a queue that was draining

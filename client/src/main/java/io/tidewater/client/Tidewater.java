@@ -17,7 +17,6 @@ import io.tidewater.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -126,11 +125,6 @@ public final class Tidewater implements AutoCloseable {
     List<CompletableFuture<Receipt>> receipts = jobs.stream().map(this::submit).toList();
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new))
         .thenApply(all -> receipts.stream().map(CompletableFuture::join).toList());
-  }
-
-  /** For Tidewater's own gateway: {@link #passOn(List, List)} of jobs that have no origins. */
-  public CompletableFuture<List<Receipt>> passOn(List<NewJob> jobs) {
-    return passOn(jobs, Collections.nCopies(jobs.size(), Origin.NONE));
   }
 
   /**

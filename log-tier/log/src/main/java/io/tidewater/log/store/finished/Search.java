@@ -22,7 +22,6 @@ public final class Search {
   private final long below;
   private final long nowMillis;
   private final Map<String, JobView> best = new TreeMap<>();
-  private final Map<String, JobView> bestKept = new TreeMap<>();
   private final Set<String> settled = new HashSet<>();
 
   /**
@@ -45,7 +44,6 @@ public final class Search {
       throws IOException {
     Predicate<Finished> visitor = record -> consider(hidden.screen(record));
     best.clear();
-    bestKept.clear();
     settled.clear();
     for (List<Finished> batch : unwritten.reversed()) {
       for (int i = batch.size() - 1; i >= 0 && !isOver(); i--) {
@@ -93,11 +91,8 @@ public final class Search {
       return true;
     }
     best.merge(queue, view, Search::later);
-    if (isKept(view)) {
-      bestKept.merge(queue, view, Search::later);
-      if (view.key().sequence() != 0) {
-        settled.add(queue);
-      }
+    if (isKept(view) && view.key().sequence() != 0) {
+      settled.add(queue);
     }
     return !settled.contains(queue);
   }
