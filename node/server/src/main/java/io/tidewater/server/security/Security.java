@@ -11,6 +11,7 @@ import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,9 @@ public final class Security {
   /** The first is the one that this node shows. */
   private volatile List<String> clusterSecrets = List.of("");
 
-  private volatile Tokens tokens = Tokens.OPEN;
+  /** Holds null where no token is needed. */
+  private final AtomicReference<@Nullable AcceptedTokens> accepted = new AtomicReference<>();
+
   private @Nullable TokenFile loaded;
   private List<Token> inForce = List.of();
   private String lastProblem = "";
@@ -42,8 +45,9 @@ public final class Security {
       TokenFile file = TokenFile.read(tokensFile);
       loaded = file;
       clusterSecrets = file.clusterSecrets();
-      inForce = file.tokensAt(Instant.now());
-      tokens = new Tokens(inForce);
+      Instant now = Instant.now();
+      inForce = file.tokensAt(now);
+      accepted.set(AcceptedTokens.of(file, now));
     }
   }
 
@@ -51,8 +55,19 @@ public final class Security {
     return tls;
   }
 
+  /** An overlap ends here on time, however late the next {@link #reload} comes. */
   public Tokens tokens() {
-    return tokens;
+    AcceptedTokens present = accepted.get();
+    if (present == null) {
+      return Tokens.OPEN;
+    }
+    Instant now = Instant.now();
+    if (now.isBefore(present.until())) {
+      return present.tokens();
+    }
+    AcceptedTokens next = AcceptedTokens.of(present.file(), now);
+    accepted.compareAndSet(present, next);
+    return next.tokens();
   }
 
   /** What this node shows its peers. Empty without tokens. */
@@ -70,12 +85,13 @@ public final class Security {
     if (file == null) {
       return false;
     }
-    List<Token> latest = file.tokensAt(Instant.now());
+    Instant now = Instant.now();
+    accepted.set(AcceptedTokens.of(file, now));
+    List<Token> latest = file.tokensAt(now);
     if (latest.equals(inForce)) {
       return false;
     }
     inForce = latest;
-    tokens = new Tokens(latest);
     return true;
   }
 
@@ -108,11 +124,11 @@ public final class Security {
 
   /** Null where no token is needed. */
   public Guard.@Nullable Pass admitClient(String secret) throws TransportException {
-    Tokens accepted = tokens;
-    if (accepted.isOpen()) {
+    Tokens tokens = tokens();
+    if (tokens.isOpen()) {
       return null;
     }
-    Token token = accepted.bySecret(secret);
+    Token token = tokens.bySecret(secret);
     if (token == null) {
       throw unauthorized(
           secret.isEmpty() ? "this cluster needs a token" : "the token is not valid");

@@ -42,6 +42,7 @@ class TokenFileTest {
 
     Thread.sleep(Duration.between(Instant.now(), previous.until()).plusMillis(10));
 
+    assertThat(security.tokens().bySecret(SECRET)).as("before any reload").isNull();
     assertThat(security.reload()).isTrue();
     assertThat(security.tokens().bySecret(SECRET)).isNull();
     assertThat(security.tokens().bySecret(SECRET + "new")).isNotNull();
