@@ -215,7 +215,7 @@ public final class Admin {
 
   /** Refused while a policy names it. */
   public void deleteLimit(String name) {
-    engine.await(() -> async.putLimit(name, null));
+    engine.await(() -> async.deleteLimit(name));
   }
 
   /** The shared limits, in order of name. */
@@ -232,7 +232,7 @@ public final class Admin {
 
   /** The jobs that it has made stay. */
   public void deleteSchedule(String name) {
-    engine.await(() -> async.putSchedule(name, null));
+    engine.await(() -> async.deleteSchedule(name));
   }
 
   /** The schedules, in order of name. */

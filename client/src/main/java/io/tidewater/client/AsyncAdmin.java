@@ -39,6 +39,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import io.tidewater.protocol.Definitions;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -233,6 +235,9 @@ public final class AsyncAdmin {
   /** Null deletes it. */
   public CompletableFuture<Defined> putLimit(String name, @Nullable Limit limit) {
     Objects.requireNonNull(name, "name");
+    if (limit == null) {
+      return deleteLimit(name).thenCompose(existed -> definitions(name));
+    }
     return edit(
             ControlReply.DefinitionsFound.class, id -> new ControlRequest.PutLimit(id, name, limit))
         .thenApply(ControlReply.DefinitionsFound::defined);
@@ -241,14 +246,40 @@ public final class AsyncAdmin {
   /** Null deletes it. */
   public CompletableFuture<Defined> putSchedule(String name, @Nullable Schedule schedule) {
     Objects.requireNonNull(name, "name");
-    String problem = schedule == null ? null : schedule.check();
-
+    if (schedule == null) {
+      return deleteSchedule(name).thenCompose(existed -> definitions(name));
+    }
+    String problem = schedule.check();
     return problem != null
         ? CompletableFuture.failedFuture(new TidewaterException.NotDone(Failure.INVALID, problem))
         : edit(
                 ControlReply.DefinitionsFound.class,
                 id -> new ControlRequest.PutSchedule(id, name, schedule))
             .thenApply(ControlReply.DefinitionsFound::defined);
+  }
+
+  /** Gives whether it existed. */
+  public CompletableFuture<Boolean> deleteLimit(String name) {
+    return delete(name, Definitions::limits, id -> new ControlRequest.PutLimit(id, name, null));
+  }
+
+  /** Gives whether it existed. */
+  public CompletableFuture<Boolean> deleteSchedule(String name) {
+    return delete(
+        name, Definitions::schedules, id -> new ControlRequest.PutSchedule(id, name, null));
+  }
+
+  /** It reads first, as the reply to a resend cannot tell what the first try found. */
+  private CompletableFuture<Boolean> delete(
+      String name, Function<Definitions, Map<String, ?>> kind, LongFunction<ControlRequest> request) {
+    CompletableFuture<Boolean> existed =
+        definitions(name)
+            .thenCompose(before ->
+                engine
+                    .call(core -> core.control(request, caller))
+                    .thenApply(reply -> kind.apply(before.definitions()).containsKey(name)));
+    String action = Objects.requireNonNull(Actions.ofEdit(request.apply(0)));
+    return new Auditing(engine, caller).after(action, existed, found -> found ? 1 : 0);
   }
 
   /** The limits and schedules with this name, or all if it is empty. */

@@ -54,10 +54,7 @@ abstract class BulkCommand extends ClientCommand {
     if (removes
         && bulk.count() == 0
         && UnknownQueues.includes(client.admin().async(), queue).join()) {
-      throw new UserError(
-          "the queue "
-              + Text.printable(queue)
-              + " has never had a job or a policy; check its name");
+      throw new UserError(UnknownQueues.describe(queue));
     }
     return true;
   }

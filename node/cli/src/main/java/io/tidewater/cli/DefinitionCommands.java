@@ -23,7 +23,7 @@ final class DefinitionCommands {
       Function<Defined, String> table,
       Function<Defined, JsonObject> all,
       BiFunction<Defined, String, @Nullable JsonObject> one,
-      BiConsumer<Admin, String> delete) {}
+      BiFunction<AsyncAdmin, String, CompletableFuture<Boolean>> delete) {}
 
   abstract static class ListAll extends ClientCommand {
     private final Kind kind;
@@ -75,9 +75,7 @@ final class DefinitionCommands {
 
     @Override
     boolean run(Tidewater client) {
-      boolean existed =
-          kind.one.apply(client.admin().async().definitions(name).join(), name) != null;
-      kind.delete.accept(client.admin(), name);
+      boolean existed = kind.delete.apply(client.admin().async(), name).join();
       output.print(
           DefinitionForms.deleted(name, existed),
           existed ? "Deleted." : "Nothing has the name " + name + ", so nothing was deleted.");

@@ -26,7 +26,7 @@ final class LimitCommands {
           LimitCommands::tableOf,
           DefinitionForms::limits,
           DefinitionForms::limit,
-          Admin::deleteLimit);
+          AsyncAdmin::deleteLimit);
 
   private static String tableOf(Defined defined) {
     Table table = new Table("NAME", "RATE", "CONCURRENCY");

@@ -35,10 +35,7 @@ import picocli.CommandLine.Parameters;
     })
 final class PolicyCommands {
   /** A command on one policy, which ends by showing what is then in force. */
-  abstract static class OnePolicy extends ClientCommand {
-    @Parameters(index = "0", paramLabel = "QUEUE")
-    String queue = "";
-
+  abstract static class OnePolicy extends QueueCommand {
     @Parameters(
         index = "1",
         arity = "0..1",
@@ -50,6 +47,7 @@ final class PolicyCommands {
 
     @Override
     boolean run(Tidewater client) {
+      checkQueue(client.admin());
       PolicyState state = apply(client.admin());
       output.print(
           PolicyForms.of(new TypeName(queue, type), state.own(), state.inForce()),
@@ -128,6 +126,11 @@ final class PolicyCommands {
 
   @Command(name = "show", aliases = "get", header = "Show the policy in force.")
   static final class Show extends OnePolicy {
+    @Override
+    boolean suitsNewQueue() {
+      return true;
+    }
+
     @Override
     PolicyState apply(Admin admin) {
       return admin.policy(queue, type);
@@ -238,6 +241,11 @@ final class PolicyCommands {
         paramLabel = "SETTING",
         description = "Let these inherit again, such as rate,concurrency.")
     private List<String> clear = new ArrayList<>();
+
+    @Override
+    boolean suitsNewQueue() {
+      return true;
+    }
 
     @Override
     PolicyState apply(Admin admin) {

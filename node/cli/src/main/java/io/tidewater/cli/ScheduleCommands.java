@@ -33,7 +33,7 @@ final class ScheduleCommands {
           ScheduleCommands::tableOf,
           DefinitionForms::schedules,
           DefinitionForms::schedule,
-          Admin::deleteSchedule);
+          AsyncAdmin::deleteSchedule);
 
   private static String tableOf(Defined defined) {
     Table table = new Table("NAME", "WHEN", "QUEUE", "TYPE", "NEXT");

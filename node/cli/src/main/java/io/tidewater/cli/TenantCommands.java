@@ -121,10 +121,7 @@ final class TenantCommands {
   }
 
   /** A command on one tenant, which ends by showing its limits. */
-  abstract static class OneTenant extends ClientCommand {
-    @Parameters(index = "0", paramLabel = "QUEUE")
-    String queue = "";
-
+  abstract static class OneTenant extends QueueCommand {
     @Parameters(index = "1", paramLabel = "TENANT")
     String tenant = "";
 
@@ -132,6 +129,7 @@ final class TenantCommands {
 
     @Override
     boolean run(Tidewater client) {
+      checkQueue(client.admin());
       Policy policy = apply(client.admin());
       output.print(
           TenantForms.of(queue, tenant, policy),
@@ -142,6 +140,11 @@ final class TenantCommands {
 
   @Command(name = "show", aliases = "get", header = "Show a tenant's pause and limits.")
   static final class Show extends OneTenant {
+    @Override
+    boolean suitsNewQueue() {
+      return true;
+    }
+
     @Override
     Policy apply(Admin admin) {
       return admin.tenant(queue, tenant);
@@ -168,6 +171,11 @@ final class TenantCommands {
         paramLabel = "SETTING",
         description = "Lift these: rate, concurrency or both.")
     private List<String> clear = new ArrayList<>();
+
+    @Override
+    boolean suitsNewQueue() {
+      return true;
+    }
 
     @Override
     Policy apply(Admin admin) {

@@ -395,8 +395,23 @@ class EverydayUseTest {
   }
 
   @Test
+  void aMisspeltQueueIsRefusedOrPointedOut() throws Exception {
+    for (String command :
+        List.of("tenant pause mial acme", "tenant delete mial acme", "resume mial")) {
+      var refused = run(command.split(" "));
+      assertThat(refused.exitCode()).as(command).isOne();
+      assertThat(refused.err()).contains("mial has never had a job or a policy");
+    }
+
+    var ahead = run("tenant", "set", "mial", "acme", "--rate", "5");
+    assertThat(ahead.ok()).contains("5.0 a second").doesNotContain("paused");
+    assertThat(ahead.err()).contains("mial has never had a job or a policy");
+    assertThat(run("tenant", "delete", "mial", "acme").ok()).contains("none");
+  }
+
+  @Test
   void pausingOrResumingAQueueNamesTheTypesThatItPassesBy() throws Exception {
-    run("pause", "held").ok();
+    run("pause", "held", "--new-queue").ok();
     run("resume", "held", "urgent").ok();
     run("pause", "held", "broken").ok();
     assertThat(run("resume", "held").err())

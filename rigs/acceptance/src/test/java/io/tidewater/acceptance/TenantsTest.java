@@ -107,6 +107,15 @@ class TenantsTest {
   }
 
   @Test
+  void soDoesAPauseWhichTakesEffectAllTheSame() {
+    for (String kind : List.of("tenants", "policies")) {
+      String path = "/v1/%s/%s-%s/acme".formatted(kind, queue, kind);
+      assertThat(api.call("PUT", path, "{'paused':true}").ok().has("unknown_queue")).isTrue();
+      assertThat(api.call("PUT", path, "{'paused':true}").ok().has("unknown_queue")).isFalse();
+    }
+  }
+
+  @Test
   void anEmptyTenantDoesNotPurgeThemAll() {
     assertThat(api.post("/v1/purge", "{'queue':%s,'tenant':'','to_ms':1}", queue).error(400))
         .contains("tenant");

@@ -364,6 +364,7 @@ class TokensTest {
       client.admin().purge(selection).run();
       client.admin().deletePolicy("counted", "a");
       client.admin().cancel("counted", "none");
+      client.admin().deleteSchedule("misspelt");
       client.admin().backups().write(folder.resolve("backup"), _ -> {});
     }
 
@@ -373,6 +374,10 @@ class TokensTest {
               .filter(line -> line.contains(" audit - "))
               .toList();
       assertThat(lines).filteredOn(line -> line.endsWith("action=back up")).hasSize(1);
+      assertThat(auditLinesWith("delete the schedule misspelt"))
+          .singleElement()
+          .asString()
+          .contains("outcome=done count=0");
       assertThat(
               lines.stream()
                   .filter(line -> line.contains("queue counted"))

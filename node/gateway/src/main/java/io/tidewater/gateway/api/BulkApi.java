@@ -148,7 +148,7 @@ enum BulkApi {
         out.writeNumberProperty("skipped", skipped);
       }
       if (unknownQueue) {
-        out.writeBooleanProperty("unknown_queue", true);
+        out.writeBooleanProperty(UnknownQueues.FIELD, true);
       }
       if (order.dryRun()) {
         out.writeBooleanProperty("dry_run", true);

@@ -39,13 +39,7 @@ final class DefinitionsApi {
 
   static CompletableFuture<Response> deleteLimit(Call call) {
     String name = nameOf(call);
-    AsyncAdmin admin = call.cluster().admin();
-    return admin
-        .definitions(name)
-        .thenCompose(before ->
-            admin
-                .putLimit(name, null)
-                .thenApply(_ -> deleted(name, DefinitionForms.limit(before, name))));
+    return call.cluster().admin().deleteLimit(name).thenApply(existed -> deleted(name, existed));
   }
 
   static CompletableFuture<Response> listSchedules(Call call) {
@@ -74,17 +68,11 @@ final class DefinitionsApi {
 
   static CompletableFuture<Response> deleteSchedule(Call call) {
     String name = nameOf(call);
-    AsyncAdmin admin = call.cluster().admin();
-    return admin
-        .definitions(name)
-        .thenCompose(before ->
-            admin
-                .putSchedule(name, null)
-                .thenApply(_ -> deleted(name, DefinitionForms.schedule(before, name))));
+    return call.cluster().admin().deleteSchedule(name).thenApply(existed -> deleted(name, existed));
   }
 
-  private static Response deleted(String name, @Nullable JsonObject before) {
-    return Response.json(DefinitionForms.deleted(name, before != null));
+  private static Response deleted(String name, boolean existed) {
+    return Response.json(DefinitionForms.deleted(name, existed));
   }
 
   private static String nameOf(Call call) {

@@ -8,6 +8,9 @@ import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
+import io.tidewater.client.AsyncAdmin;
+import io.tidewater.gateway.cluster.UnknownQueues;
+import io.tidewater.gateway.json.JsonObject;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and changes policies. */
@@ -26,7 +29,7 @@ final class PoliciesApi {
     return call.cluster()
         .admin()
         .policy(name.queue(), name.type())
-        .thenApply(state -> reply(name, state));
+        .thenApply(state -> Response.json(formOf(name, state)));
   }
 
   static CompletableFuture<Response> merge(Call call) {
@@ -56,10 +59,16 @@ final class PoliciesApi {
 
   private static CompletableFuture<Response> change(Call call, PolicyChange change) {
     TypeName name = nameOf(call, change);
-    return call.cluster()
-        .admin()
-        .changePolicy(name.queue(), name.type(), change)
-        .thenApply(state -> reply(name, state));
+    AsyncAdmin admin = call.cluster().admin();
+    return UnknownQueues.flagPause(
+            admin,
+            name.queue(),
+            change,
+            () ->
+                admin
+                    .changePolicy(name.queue(), name.type(), change)
+                    .thenApply(state -> formOf(name, state)))
+        .thenApply(Response::json);
   }
 
   private static TypeName nameOf(Call call, PolicyChange change) {
@@ -68,7 +77,7 @@ final class PoliciesApi {
     return name;
   }
 
-  private static Response reply(TypeName name, PolicyState state) {
-    return Response.json(PolicyForms.of(name, state.own(), state.inForce()));
+  private static JsonObject formOf(TypeName name, PolicyState state) {
+    return PolicyForms.of(name, state.own(), state.inForce());
   }
 }

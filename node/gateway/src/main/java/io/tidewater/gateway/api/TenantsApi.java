@@ -9,6 +9,8 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TenantQuery;
 import java.util.Set;
+import io.tidewater.gateway.cluster.UnknownQueues;
+import io.tidewater.gateway.json.JsonObject;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds the tenants with most jobs, and reads and changes a tenant's pause and limits. */
@@ -40,7 +42,7 @@ final class TenantsApi {
   }
 
   static CompletableFuture<Response> get(Call call) {
-    return reply(call, call.cluster().admin().tenant(queueOf(call), tenantOf(call)));
+    return formOf(call, call.cluster().admin().tenant(queueOf(call), tenantOf(call))).thenApply(Response::json);
   }
 
   static CompletableFuture<Response> merge(Call call) {
@@ -54,12 +56,17 @@ final class TenantsApi {
   }
 
   private static CompletableFuture<Response> change(Call call, PolicyChange change) {
-    return reply(call, call.cluster().admin().changeTenant(queueOf(call), tenantOf(call), change));
+    AsyncAdmin admin = call.cluster().admin();
+    return UnknownQueues.flagPause(
+            admin,
+            queueOf(call),
+            change,
+            () -> formOf(call, admin.changeTenant(queueOf(call), tenantOf(call), change)))
+        .thenApply(Response::json);
   }
 
-  private static CompletableFuture<Response> reply(Call call, CompletableFuture<Policy> policy) {
-    return policy.thenApply(
-        own -> Response.json(TenantForms.of(queueOf(call), tenantOf(call), own)));
+  private static CompletableFuture<JsonObject> formOf(Call call, CompletableFuture<Policy> policy) {
+    return policy.thenApply(own -> TenantForms.of(queueOf(call), tenantOf(call), own));
   }
 
   private static String queueOf(Call call) {

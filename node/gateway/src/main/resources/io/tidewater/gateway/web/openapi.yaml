@@ -805,6 +805,7 @@ components:
       additionalProperties: false
       required: [queue, type, retry_ms, lease_ms, rate_per_s, concurrency, weight, paused, own]
       properties:
+        unknown_queue: {type: boolean, readOnly: true, description: "It was paused, but had never had a job or a policy"}
         queue: {type: string}
         type: {type: string}
         retry_ms: {type: array, items: *long}
@@ -863,6 +864,7 @@ components:
         waiting: {type: integer, format: int64, readOnly: true, description: Its jobs that are due. Only among the largest tenants}
         failing: {type: integer, format: int64, readOnly: true, description: Its jobs that have failed and wait for another attempt}
         estimated: {type: boolean, readOnly: true, description: Whether those two are estimates}
+        unknown_queue: {type: boolean, readOnly: true, description: "It was paused, but had never had a job or a policy"}
     Schedule:
       type: object
       additionalProperties: false
