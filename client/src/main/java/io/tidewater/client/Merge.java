@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import io.tidewater.protocol.UsedQueues;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,8 +77,19 @@ final class Merge implements Backups.Load {
       return true;
     }
     return view.end() != null
-        ? keepsAsLong(view, Policy::keepFinishedMillis, 0)
+        ? keepsAsLong(view, Policy::keepFinishedMillis, 0) && !mayPrecedeUntracedJob(view)
         : keepsAsLong(view, Policy::rememberMillis, 0) && !isOfDeletedQueue(view);
+  }
+
+  /**
+   * Under an earlier release a later job with the record's ID could end here and leave no trace. The
+   * shards know of such ends since.
+   */
+  private boolean mayPrecedeUntracedJob(JobView view) {
+    Long upgradedAt = map.upgradedAtMillis();
+    return upgradedAt != null
+        && view.atMillis() < upgradedAt
+        && UsedQueues.mayHaveHadJobBy(map, view.job().queue(), upgradedAt);
   }
 
   private boolean isOfDeletedQueue(JobView view) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param usedQueues the {@link UsedQueues}, each with the time at which its use was noticed
  * @param restoredBackup the name of the last backup that a restore has loaded whole
  * @param seatings of the busy queues
+ * @param upgradedAtMillis when the cluster left a format below 7, if it has had one
  */
 public record ClusterMap(
     long clusterId,
@@ -46,7 +47,8 @@ public record ClusterMap(
     @Extension(value = 970, advisory = true) @Nullable Map<String, Long> usedQueues,
     @Extension(value = 4001, advisory = true) @Nullable Long lettersMarkedFromMillis,
     @Extension(value = 4800, advisory = true) @Nullable String restoredBackup,
-    @Extension(value = 5450, advisory = true) @Nullable Map<String, Seating> seatings) {
+    @Extension(value = 5450, advisory = true) @Nullable Map<String, Seating> seatings,
+    @Extension(value = 6320, advisory = true) @Nullable Long upgradedAtMillis) {
   public static final int CONTROL_GROUP = 0;
 
   /** The newest cluster format that this program reads, at which it founds a cluster. */
@@ -59,7 +61,7 @@ public record ClusterMap(
   public static final ClusterMap NONE =
       new ClusterMap(
           0, 0, 0, 0, List.of(), List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(),
-          List.of(), 0, List.of(), null, null, null, null, null);
+          List.of(), 0, List.of(), null, null, null, null, null, null);
 
   public ClusterMap with(@Nullable Definitions others) {
     return Records.with(ClusterMap.class, this, "definitions", others);
@@ -94,7 +96,8 @@ public record ClusterMap(
         usedQueues == null ? null : only(usedQueues, queues),
         lettersMarkedFromMillis,
         restoredBackup,
-        seatings == null ? null : only(seatings, queues));
+        seatings == null ? null : only(seatings, queues),
+ upgradedAtMillis);
   }
 
   static <K, V> Map<K, V> only(Map<K, V> all, Predicate<K> wanted) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     from one
  * @param restoredBackup only in the step that sets it
  * @param seatings the {@link Seating#changesSince changes} of those that change
+ * @param upgradedAtMillis only in the step that sets it
  */
 public record MapDelta(
     long clusterId,
@@ -43,7 +44,8 @@ public record MapDelta(
     @Extension(value = 971, advisory = true) @Nullable Map<String, Long> usedQueues,
     @Extension(value = 4002, advisory = true) @Nullable Long lettersMarkedFromMillis,
     @Extension(value = 4801, advisory = true) @Nullable String restoredBackup,
-    @Extension(value = 5451, advisory = true) @Nullable Map<String, Seating> seatings) {
+    @Extension(value = 5451, advisory = true) @Nullable Map<String, Seating> seatings,
+    @Extension(value = 6321, advisory = true) @Nullable Long upgradedAtMillis) {
   /** Applies the deltas in order, passing over any that is not the next step. */
   public static ClusterMap applyAll(ClusterMap map, List<MapDelta> deltas) {
     ClusterMap result = map;
@@ -79,7 +81,8 @@ public record MapDelta(
         usedAfter(map),
         lettersMarkedFromMillis != null ? lettersMarkedFromMillis : map.lettersMarkedFromMillis(),
         restoredBackup != null ? restoredBackup : map.restoredBackup(),
-        seatingsAfter(map));
+        seatingsAfter(map),
+ upgradedAtMillis != null ? upgradedAtMillis : map.upgradedAtMillis());
   }
 
   public MapDelta with(Definitions.@Nullable Change others) {
@@ -107,7 +110,8 @@ public record MapDelta(
         usedQueues == null ? null : ClusterMap.only(usedQueues, queues),
         lettersMarkedFromMillis,
         restoredBackup,
-        seatings == null ? null : ClusterMap.only(seatings, queues));
+        seatings == null ? null : ClusterMap.only(seatings, queues),
+ upgradedAtMillis);
   }
 
   private List<ClusterMap.Member> membersAfter(ClusterMap map) {

@@ -16,6 +16,9 @@ public final class UsedQueues {
   /** In a queue's default policy. */
   public static final String DELETED_LABEL = "sqs:DeletedAt";
 
+  /** A use whose leader stopped before it was on record may be dated as late as its next report. */
+  private static final long DATING_LAG_MILLIS = 60_000;
+
   private UsedQueues() {}
 
   public static boolean haveRoomIn(ClusterMap map) {
@@ -30,6 +33,15 @@ public final class UsedQueues {
     long deletedAtMillis = deletedAtMillis(SqsLabels.policyOf(queue, map));
     // Only its creation brings a FIFO queue back.
     return usedAtMillis > deletedAtMillis && (deletedAtMillis == 0 || !SqsLabels.isFifo(queue));
+  }
+
+  /** False only if the record shows that the queue had had no job by then. */
+  public static boolean mayHaveHadJobBy(ClusterMap map, String queue, long millis) {
+    boolean isFromBeforeRecord = map.lettersMarkedFromMillis() != null;
+    return isFromBeforeRecord
+        || !haveRoomIn(map)
+        || SqsLabels.number(SqsLabels.policyOf(queue, map), SqsLabels.LAST_DELETED) > 0
+        || map.used().getOrDefault(queue, Long.MAX_VALUE) <= millis + DATING_LAG_MILLIS;
   }
 
   /** 0 if the policy tells of no deletion. */

@@ -112,7 +112,7 @@ class IssuerTest {
               null,
               null,
               null,
-              null));
+              null, null));
     }
 
     @Override

@@ -68,6 +68,6 @@ class DrainWatchTest {
         null,
         null,
         null,
-        null);
+        null, null);
   }
 }

@@ -49,6 +49,7 @@ final class Draft {
   private int formatVersion;
   private @Nullable Long lettersMarkedFromMillis;
   private @Nullable String restoredBackup;
+  private @Nullable Long upgradedAtMillis;
   private int lastGroupId;
   private long policyBytes;
 
@@ -314,6 +315,11 @@ final class Draft {
     reasons.add("the dead letters so far may lack marks");
   }
 
+  void recordUpgrade(long millis) {
+    upgradedAtMillis = millis;
+    reasons.add("the jobs that have ended so far may have left no trace");
+  }
+
   void recordRestore(String backup) {
     restoredBackup = backup;
     reasons.add("a restore has loaded all of its backup");
@@ -354,7 +360,8 @@ final class Draft {
         changedUses.isEmpty() ? null : new TreeMap<>(changedUses),
         lettersMarkedFromMillis,
         restoredBackup,
-        changedSeatings.isEmpty() ? null : new TreeMap<>(changedSeatings));
+        changedSeatings.isEmpty() ? null : new TreeMap<>(changedSeatings),
+ upgradedAtMillis);
   }
 
   private boolean ownsHashes(Shard group) {

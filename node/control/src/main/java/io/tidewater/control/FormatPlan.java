@@ -13,6 +13,7 @@ import java.util.function.IntPredicate;
 final class FormatPlan {
   private static final int NAMED_MAX = 8;
   private static final int FIRST_THAT_MARKS_LETTERS = 6;
+  private static final int FIRST_THAT_TRACES_ENDS = 7;
 
   private FormatPlan() {}
 
@@ -25,6 +26,9 @@ final class FormatPlan {
       draft.markLettersFrom(clock.wallMillis());
     }
     if (draft.formatVersion() < formatMin) {
+    if (draft.formatVersion() < FIRST_THAT_TRACES_ENDS) {
+      draft.recordUpgrade(clock.wallMillis());
+    }
       // A release that needs the old format speaks another protocol, so none of its nodes voted.
       draft.setFormatVersion(formatMin);
     }

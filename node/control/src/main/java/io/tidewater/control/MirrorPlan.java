@@ -295,6 +295,10 @@ final class MirrorPlan {
     if (markedFrom != null && !markedFrom.equals(draft.base().lettersMarkedFromMillis())) {
       draft.markLettersFrom(markedFrom);
     }
+    Long upgradedAt = source.upgradedAtMillis();
+    if (upgradedAt != null && !upgradedAt.equals(draft.base().upgradedAtMillis())) {
+      draft.recordUpgrade(upgradedAt);
+    }
     return true;
   }
 

@@ -297,6 +297,28 @@ class RestoreAndMergeTest {
     }
   }
 
+  /** The sample has completed jobs in its queue, and kept no record of them. */
+  @Test
+  void norOneFromBeforeAnUpgradeInAQueueThatHadBeenUsed() throws Exception {
+    new SampleCheck(Path.of("src/test/resources/formats/data-0.4.0.zip"), folder)
+        .checkWhatIsSpilled();
+    Policy keeping = Policy.EMPTY.withKeepFinished(3_600_000L);
+    List<String> queues = List.of(Sample.QUEUE, "unused");
+    try (DatedNode old = DatedNode.start(folder.resolve("old"), Sample.WRITTEN_AT.minusSeconds(60));
+        DatedNode upgraded = start("data")) {
+      for (String queue : queues) {
+        List.of(old, upgraded).forEach(node -> set(node, queue, "t", keeping));
+        old.client().enqueue(JobRequest.of("t", "").queue(queue).id("done"));
+        report(old.client(), queue, Outcome.Action.COMPLETE, 0);
+      }
+
+      restore(upgraded, backUp(old), true);
+
+      assertThat(upgraded.client().admin().lookUp(Sample.QUEUE, "done")).isEmpty();
+      assertThat(upgraded.client().admin().lookUp("unused", "done")).isPresent();
+    }
+  }
+
   @Test
   void aMergeBringsNoHoldThatTheDeletionOfItsQueueHasEnded() throws Exception {
     try (DatedNode old = start("old");

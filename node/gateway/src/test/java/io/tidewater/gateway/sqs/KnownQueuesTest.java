@@ -43,6 +43,6 @@ class KnownQueuesTest {
         used,
         null,
         null,
-        null);
+        null, null);
   }
 }
