@@ -1,6 +1,6 @@
 # A salvage scrambled an order key, and dropped results
 
-**Closed** by [salvaging one copy like three](../one-copy-like-three.md). The order is still kept. The loss of results is now a limit, of which `accept-risk` warns. The rest of this page is from before that.
+**Closed** by [salvaging one copy like three](../one-copy-like-three.md). The order is still kept. The loss of results is now a limit, of which `accept-risk` warns. Their count went with that change, so `finished_dropped` said 0, and the reproduction was loosened to match. `KeptCount` is back, and the leader that opens an empty shard adds what its old files had (`theRecordsOfTheLostIndexAndOfTheLogCountAsDropped`). The rest of this page is from before that.
 
 **Found by** an independent, model-run test of recovery with one copy.
 

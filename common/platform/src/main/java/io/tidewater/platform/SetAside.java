@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public record SetAside(Disk disk, String folder) {
   public static final String ALL = "damaged";
 
+  /** Says how many records of finished jobs the index has, and so goes where that does. */
+  public static final String COUNTS = "finished-counts";
+
   /** Its entries hold no job, and are never salvaged. */
   public static final int CONTROL_GROUP = 0;
 
@@ -168,7 +171,7 @@ public record SetAside(Disk disk, String folder) {
       }
       disk.deleteDurably(DISCARDING + "/" + LOG_ONLY);
     }
-    for (String name : List.of(WAL, INDEX, "spill")) {
+    for (String name : List.of(WAL, INDEX, "spill", COUNTS)) {
       if (!disk.list(DISCARDING).contains(name)) {
         disk.moveFolder(name, DISCARDING + "/" + name);
       }

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import io.tidewater.protocol.NodeStats;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard with one copy has once it has lost its index, and its letters are redriven. */
@@ -141,6 +142,19 @@ class SalvagedStateTest {
     spillAndLoseIndex(isReadable);
 
     assertThat(user.sweep(Operation.EXPORT_FINISHED, ALL)).isEmpty();
+  }
+
+  @Test
+  void theRecordsOfTheLostIndexAndOfTheLogCountAsDropped() {
+    endAndSpill("indexed", HOUR);
+    end("logged", HOUR);
+
+    cluster.host(1).drive().index().damage();
+    loseIndex();
+
+    assertThat(cluster.host(1).program().log.replicas())
+        .singleElement()
+        .returns(new NodeStats.Finished(0, 0, 2), NodeStats.Replica::finished);
   }
 
   @ParameterizedTest(name = "the log has a later record: {0}")

@@ -24,6 +24,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import io.tidewater.log.store.SetAsideFiles;
 import org.slf4j.LoggerFactory;
 
 /** Opens a new shard for jobs, and gives part of its hashes to the child of a split. */
@@ -299,6 +300,9 @@ public final class HashRange {
       }
       range = range.with(notesOf(past, map));
     }
+    SetAsideFiles oldFiles = store.storage().oldFiles();
+    int shard = store.shard();
+    store.finished().countAsLost(() -> oldFiles.finishedCountOf(shard));
     long first = Sequences.firstOfNewLife(store.storage().platform().random());
     var opening = new Changes(List.of(), new long[0], List.of(), List.of(), range, first);
     proposals.proposeImport(List.of(), opening, () -> {});

@@ -30,6 +30,7 @@ final class OldFiles {
   private final Set<Integer> movingAtStart;
   private final Map<Integer, ReplacedFiles> replaced = new HashMap<>();
   private final Map<Integer, PastTicks> pastTicks = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> finishedCounts = new ConcurrentHashMap<>();
   private final boolean lacksFirstEntries;
   private @Nullable Index index;
   private boolean triedIndex;
@@ -82,6 +83,11 @@ final class OldFiles {
     return pastTicks;
   }
 
+  /** Likewise. */
+  Map<Integer, Long> finishedCounts() {
+    return finishedCounts;
+  }
+
   OldJobs read(int shard, Topology topology) throws IOException {
     aside.noteEmptied(shard);
     OldJobs jobs =
@@ -94,6 +100,7 @@ final class OldFiles {
             hashesOf(shard, topology),
             segment -> doneWith(segment, shard));
     pastTicks.put(shard, jobs.pastTicks());
+    finishedCounts.put(shard, jobs.finishedCount());
     return jobs;
   }
 

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import io.tidewater.log.store.finished.KeptCount;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,7 @@ final class OldJobs {
   private final LongPredicate ownsHash;
   private final OldStates states;
   private final PastTicks pastTicks;
+  private KeptCount finished;
   private final ArrayDeque<Part> unread = new ArrayDeque<>();
 
   /** These go last, as a debt that comes before its final job is dropped. */
@@ -116,9 +118,11 @@ final class OldJobs {
     this.shard = shard;
     addWhole(Source.KEPT_SEGMENT, spills.keptSegments(), 0);
     addWhole(Source.SPILL_FILE, spills.filesOf(shard), SpillFile.HEADER_BYTES);
+    finished = KeptCount.in(aside, shard);
     for (Stretch proposal : log.proposals(shard)) {
       byte[] entry = read(aside, proposal);
       states.apply(entry);
+      finished = finished.with(entry);
       if (JobRecords.anyIn(entry)) {
         long from = proposal.from() + EntryBuilder.RECORDS_AT;
         long to = proposal.from() + EntryBuilder.recordsEnd(entry);
@@ -155,6 +159,10 @@ final class OldJobs {
     } catch (DamagedIndexException _) {
       return false;
     }
+  }
+
+  long finishedCount() {
+    return finished.records();
   }
 
   PastTicks pastTicks() {

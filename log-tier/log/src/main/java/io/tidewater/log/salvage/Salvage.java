@@ -24,13 +24,14 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import io.tidewater.log.store.SetAsideFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Looks after a node's set-aside replicas. Their state never votes or leads. Their jobs go back in
  * through each shard's leader, and only if the shard went on without them.
  */
-public final class Salvage implements PastTicks.Source {
+public final class Salvage implements SetAsideFiles {
   /** Many elections. A shard that has not answered by then probably needs this node's replica. */
   private static final long ANSWER_MILLIS = 5_000;
 
@@ -47,7 +48,7 @@ public final class Salvage implements PastTicks.Source {
   private boolean outOfRoom;
 
   /** What is remembered of a set-aside folder, also once it is gone. */
-  private record Folder(Map<Integer, PastTicks> ticks, Map<Integer, ShardSalvage> unfinished) {}
+  private record Folder(Map<Integer, PastTicks> ticks, Map<Integer, Long> finishedCounts, Map<Integer, ShardSalvage> unfinished) {}
 
   /** Reads what is set aside, and empties the replicas that had diverged. Blocks. */
   public Salvage(
@@ -64,7 +65,7 @@ public final class Salvage implements PastTicks.Source {
       aside.diverged().forEach(consensus::remove);
       aboutToBeCut.addAll(aside.aboutToBeCut());
       OldFiles files = new OldFiles(aside);
-      Folder folder = new Folder(files.pastTicks(), new TreeMap<>());
+      Folder folder = new Folder(files.pastTicks(), files.finishedCounts(), new TreeMap<>());
       folders.add(folder);
       for (int shard : files.shards()) {
         pending.add(new ShardSalvage(platform, files, shard, batchBytes));
@@ -118,6 +119,14 @@ public final class Salvage implements PastTicks.Source {
       }
     }
     return known != null ? known : PastTicks.UNKNOWN;
+  }
+
+  @Override
+  public long finishedCountOf(int shard) {
+    return folders.stream()
+        .mapToLong(folder -> folder.finishedCounts.getOrDefault(shard, 0L))
+        .max()
+        .orElse(0);
   }
 
   /**

@@ -12,12 +12,6 @@ public record PastTicks(Map<String, Long> lastMillis, long allThroughMillis) {
   /** Any tick of the past may have been made. */
   public static final PastTicks UNKNOWN = new PastTicks(Map.of(), Long.MAX_VALUE);
 
-  /** A node's set-aside files. */
-  public interface Source {
-    /** Null until the shard's files have been read. */
-    @Nullable PastTicks pastTicksOf(int shard);
-  }
-
   public PastTicks with(PastTicks other) {
     Map<String, Long> last = new HashMap<>(lastMillis);
     other.lastMillis.forEach((name, millis) -> last.merge(name, millis, Math::max));

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import io.tidewater.log.store.finished.KeptCount;
 import java.util.TreeSet;
 
 /**
@@ -41,7 +42,7 @@ public record Storage(
     CheckpointPace pace,
     ScrubPace scrubPace,
     FinishedBudget finished,
-    PastTicks.Source oldFiles) {
+    SetAsideFiles oldFiles) {
 
   /** The memory that a shard's unwritten statuses take when they are worth a checkpoint. */
   public int statusBytesPerWrite() {
@@ -89,6 +90,7 @@ public record Storage(
         measure(store, file);
         kept.add(store.shard(), file);
       }
+      store.finished().storeCount();
     }
     for (String name : unlisted) {
       platform.disk().delete(name);
@@ -130,6 +132,7 @@ public record Storage(
   /** Removes all that the disk holds of a shard. Blocks. */
   public void erase(int shard) throws IOException {
     platform.index().write(new ShardIndex(platform.index(), shard).deleteAll());
+    KeptCount.NONE.store(platform.disk(), shard);
     for (String name : platform.disk().list(SpillNames.FOLDER)) {
       if (name.startsWith(shard + "-")) {
         platform.disk().delete(SpillNames.FOLDER + "/" + name);

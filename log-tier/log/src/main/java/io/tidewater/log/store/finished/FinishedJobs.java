@@ -33,6 +33,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import io.tidewater.platform.Disk;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -51,6 +52,7 @@ public final class FinishedJobs {
   private record Waiter(long below, Runnable action) {}
 
   private final int self;
+  private final Disk disk;
   private final Index index;
   private final Keys keys;
   private final Clock clock;
@@ -97,6 +99,7 @@ public final class FinishedJobs {
   private long tableBytes;
   private long garbageBytes;
   private long dropped;
+  private LongSupplier lostWithAllCopies = () -> 0;
 
   /** The least of the tables' {@link FinishedTable#latestRestoredMillis}. */
   private long restoredMillis = Long.MAX_VALUE;
@@ -120,6 +123,7 @@ public final class FinishedJobs {
     this.budget = budget;
     this.memoryBytes = memoryBytes;
     self = platform.self();
+    disk = platform.disk();
     index = platform.index();
     keys = new Keys(shard);
     clock = platform.clock();
@@ -145,6 +149,16 @@ public final class FinishedJobs {
       tables.forEach(table -> hidden = hidden.and(table.row().hidden()));
       budget.join(this);
     }
+  }
+
+  /** Once the index is known to be the latest. Blocks. */
+  public void storeCount() throws IOException {
+    KeptCount.of(tables).store(disk, keys.shard());
+  }
+
+  /** The shard has started again empty, so all that it had count as dropped. */
+  public void countAsLost(LongSupplier records) {
+    lostWithAllCopies = records;
   }
 
   /** A blind write: records that it has had already are passed over. */
@@ -212,7 +226,8 @@ public final class FinishedJobs {
   public NodeStats.@Nullable Finished stats() {
     long records =
         tables.stream().mapToLong(table -> table.row().records()).sum() + countOf(unwritten);
-    return nextNumber == 0 ? null : new NodeStats.Finished(records, tableBytes, dropped);
+    long gone = dropped + lostWithAllCopies.getAsLong();
+    return nextNumber == 0 && gone == 0 ? null : new NodeStats.Finished(records, tableBytes, gone);
   }
 
   private static long countOf(Collection<List<Finished>> batches) {
@@ -694,7 +709,7 @@ public final class FinishedJobs {
       List<FinishedTable> merged, List<List<Finished>> batches, long dropsThroughMillis) {
     List<FinishedTable> deleted = List.copyOf(garbage);
     var write =
-        new TableWrite(
+        new TableWrite(disk,
             index,
             keys,
             nextTable++,

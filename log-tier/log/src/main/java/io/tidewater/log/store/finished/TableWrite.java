@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import io.tidewater.platform.Disk;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropsThroughMillis it leaves out the records of jobs that had finished by then
  */
 record TableWrite(
+    Disk disk,
     Index index,
     Keys keys,
     long id,
@@ -75,6 +78,8 @@ record TableWrite(
       if (!changes.isEmpty()) {
         index.write(changes);
       }
+      KeptCount.of(Stream.concat(others.stream(), Stream.ofNullable(table)).toList())
+          .store(disk, keys.shard());
       return new Result(true, false, table, dropped);
     } catch (DiskFullException _) {
       return giveUp(all);
