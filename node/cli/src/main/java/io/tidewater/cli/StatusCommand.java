@@ -204,7 +204,7 @@ final class StatusCommand extends ClientCommand {
       lines.add(
           String.format(
               Locale.ROOT,
-              "Jobs whose payloads a replica has put off writing, as its disk was the limit: %,d, for %,d s",
+              "Jobs whose payloads a replica has put off writing, as its disk was slow or its CPU short: %,d, for %,d s",
               debt.jobs(),
               debt.ageMillis() / 1000));
     }
