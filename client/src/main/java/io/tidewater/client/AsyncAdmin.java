@@ -8,6 +8,7 @@ import io.tidewater.client.core.SweepStart;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Defined;
+import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.History;
 import io.tidewater.protocol.JobKey;
@@ -38,9 +39,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
-import io.tidewater.protocol.Definitions;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -271,7 +271,9 @@ public final class AsyncAdmin {
 
   /** It reads first, as the reply to a resend cannot tell what the first try found. */
   private CompletableFuture<Boolean> delete(
-      String name, Function<Definitions, Map<String, ?>> kind, LongFunction<ControlRequest> request) {
+      String name,
+      Function<Definitions, Map<String, ?>> kind,
+      LongFunction<ControlRequest> request) {
     CompletableFuture<Boolean> existed =
         definitions(name)
             .thenCompose(before ->

@@ -9,6 +9,7 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.SqsLabels;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.UsedQueues;
 import io.tidewater.protocol.wire.Codec;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import io.tidewater.protocol.UsedQueues;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,8 +82,8 @@ final class Merge implements Backups.Load {
   }
 
   /**
-   * Under an earlier release a later job with the record's ID could end here and leave no trace. The
-   * shards know of such ends since.
+   * Under an earlier release a later job with the record's ID could end here and leave no trace.
+   * The shards know of such ends since.
    */
   private boolean mayPrecedeUntracedJob(JobView view) {
     Long upgradedAt = map.upgradedAtMillis();

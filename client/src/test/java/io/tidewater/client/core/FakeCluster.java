@@ -169,7 +169,8 @@ final class FakeCluster implements Dialer, Clock {
             null,
             null,
             null,
-            null, null);
+            null,
+            null);
     Map<String, Seating> seatings = new HashMap<>();
     widths.forEach((queue, width) -> seatings.put(queue, seatingOf(queue, width)));
     seat(seatings);

@@ -97,7 +97,7 @@ public record ClusterMap(
         lettersMarkedFromMillis,
         restoredBackup,
         seatings == null ? null : only(seatings, queues),
- upgradedAtMillis);
+        upgradedAtMillis);
   }
 
   static <K, V> Map<K, V> only(Map<K, V> all, Predicate<K> wanted) {

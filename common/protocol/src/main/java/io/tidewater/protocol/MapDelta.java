@@ -82,7 +82,7 @@ public record MapDelta(
         lettersMarkedFromMillis != null ? lettersMarkedFromMillis : map.lettersMarkedFromMillis(),
         restoredBackup != null ? restoredBackup : map.restoredBackup(),
         seatingsAfter(map),
- upgradedAtMillis != null ? upgradedAtMillis : map.upgradedAtMillis());
+        upgradedAtMillis != null ? upgradedAtMillis : map.upgradedAtMillis());
   }
 
   public MapDelta with(Definitions.@Nullable Change others) {
@@ -111,7 +111,7 @@ public record MapDelta(
         lettersMarkedFromMillis,
         restoredBackup,
         seatings == null ? null : ClusterMap.only(seatings, queues),
- upgradedAtMillis);
+        upgradedAtMillis);
   }
 
   private List<ClusterMap.Member> membersAfter(ClusterMap map) {

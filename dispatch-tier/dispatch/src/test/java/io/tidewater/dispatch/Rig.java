@@ -192,7 +192,8 @@ final class Rig implements Clock {
             null,
             null,
             null,
-            null, null);
+            null,
+            null);
     topology = new Topology(Records.with(ClusterMap.class, map, "seatings", seatingsOf(map)));
     nodes.forEach(node -> node.handle(dispatcher -> dispatcher.topologyChanged(topology)));
   }

@@ -112,7 +112,8 @@ class IssuerTest {
               null,
               null,
               null,
-              null, null));
+              null,
+              null));
     }
 
     @Override

@@ -129,7 +129,8 @@ final class LogCluster {
                     null,
                     lettersMarkedFromMillis,
                     null,
-                    null, null)
+                    null,
+                    null)
                 .with(definitions));
     onEach(node -> node.log.topologyChanged(topology));
   }

@@ -13,6 +13,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome.Action;
@@ -28,7 +29,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import io.tidewater.protocol.NodeStats;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard with one copy has once it has lost its index, and its letters are redriven. */

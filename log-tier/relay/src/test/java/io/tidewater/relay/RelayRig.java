@@ -68,7 +68,8 @@ final class RelayRig {
                 null,
                 null,
                 null,
-                null, null));
+                null,
+                null));
     List<Integer> ranked = topology.dispatchersOf(QUEUE, 0);
     first = world.addHost(ranked.get(0), StubDispatcher::new);
     standby = world.addHost(ranked.get(1), StubDispatcher::new);

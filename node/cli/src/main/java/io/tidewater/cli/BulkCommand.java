@@ -4,7 +4,6 @@ import io.tidewater.client.BulkOperation;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.cluster.UnknownQueues;
 import io.tidewater.protocol.Operation;
-import io.tidewater.protocol.Text;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package io.tidewater.cli;
 
-import io.tidewater.client.Admin;
 import io.tidewater.client.AsyncAdmin;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.DefinitionForms;
@@ -8,7 +7,6 @@ import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.protocol.Defined;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

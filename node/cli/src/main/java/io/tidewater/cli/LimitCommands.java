@@ -1,6 +1,5 @@
 package io.tidewater.cli;
 
-import io.tidewater.client.Admin;
 import io.tidewater.client.AsyncAdmin;
 import io.tidewater.gateway.json.DefinitionForms;
 import io.tidewater.protocol.Defined;

@@ -1,6 +1,5 @@
 package io.tidewater.cli;
 
-import io.tidewater.client.Admin;
 import io.tidewater.client.AsyncAdmin;
 import io.tidewater.client.JobRequest;
 import io.tidewater.client.Tidewater;

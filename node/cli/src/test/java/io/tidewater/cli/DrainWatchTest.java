@@ -68,6 +68,7 @@ class DrainWatchTest {
         null,
         null,
         null,
-        null, null);
+        null,
+        null);
   }
 }

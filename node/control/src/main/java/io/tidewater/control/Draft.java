@@ -361,7 +361,7 @@ final class Draft {
         lettersMarkedFromMillis,
         restoredBackup,
         changedSeatings.isEmpty() ? null : new TreeMap<>(changedSeatings),
- upgradedAtMillis);
+        upgradedAtMillis);
   }
 
   private boolean ownsHashes(Shard group) {

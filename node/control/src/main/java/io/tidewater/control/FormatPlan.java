@@ -26,9 +26,9 @@ final class FormatPlan {
       draft.markLettersFrom(clock.wallMillis());
     }
     if (draft.formatVersion() < formatMin) {
-    if (draft.formatVersion() < FIRST_THAT_TRACES_ENDS) {
-      draft.recordUpgrade(clock.wallMillis());
-    }
+      if (draft.formatVersion() < FIRST_THAT_TRACES_ENDS) {
+        draft.recordUpgrade(clock.wallMillis());
+      }
       // A release that needs the old format speaks another protocol, so none of its nodes voted.
       draft.setFormatVersion(formatMin);
     }

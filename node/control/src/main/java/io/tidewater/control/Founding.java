@@ -207,7 +207,8 @@ final class Founding {
         null,
         null,
         null,
-        null, null);
+        null,
+        null);
   }
 
   private void finish(Attempt current) {

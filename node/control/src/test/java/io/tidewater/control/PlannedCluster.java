@@ -68,7 +68,8 @@ final class PlannedCluster {
             null,
             null,
             null,
-            null, null);
+            null,
+            null);
   }
 
   static PlannedCluster founded(int nodes, int zones) {

@@ -304,7 +304,8 @@ class RestoreAndMergeTest {
         .checkWhatIsSpilled();
     Policy keeping = Policy.EMPTY.withKeepFinished(3_600_000L);
     List<String> queues = List.of(Sample.QUEUE, "unused");
-    try (DatedNode old = DatedNode.start(folder.resolve("old"), Sample.WRITTEN_AT.minusSeconds(60));
+    try (DatedNode old =
+            DatedNode.start(folder.resolve("old"), Sample.WRITTEN_AT.minusSeconds(60));
         DatedNode upgraded = start("data")) {
       for (String queue : queues) {
         List.of(old, upgraded).forEach(node -> set(node, queue, "t", keeping));

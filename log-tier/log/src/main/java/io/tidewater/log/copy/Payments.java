@@ -164,7 +164,9 @@ public final class Payments {
   private void announce() {
     boolean isLasting = debt.count() > 0 && store.nowMillis() - debt.sinceMillis() >= STEADY_MILLIS;
     if (isLasting && !announced) {
-      LOG.info("Shard {} has put off payloads here, as the disk was slow or the CPU short", store.shard());
+      LOG.info(
+          "Shard {} has put off payloads here, as the disk was slow or the CPU short",
+          store.shard());
     } else if (announced && !isLasting) {
       LOG.info("Shard {} owes no payloads here any more", store.shard());
     }

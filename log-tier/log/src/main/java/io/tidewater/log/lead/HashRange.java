@@ -4,6 +4,7 @@ import io.tidewater.consensus.Group;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.PastTicks;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.log.store.SetAsideFiles;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.Changes.Range;
@@ -24,7 +25,6 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import io.tidewater.log.store.SetAsideFiles;
 import org.slf4j.LoggerFactory;
 
 /** Opens a new shard for jobs, and gives part of its hashes to the child of a split. */

@@ -12,6 +12,7 @@ import io.tidewater.log.store.entry.JobRecords;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
+import io.tidewater.log.store.finished.KeptCount;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.ShardIndex;
 import io.tidewater.log.store.index.SpillFile;
@@ -35,7 +36,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import io.tidewater.log.store.finished.KeptCount;
 import org.jspecify.annotations.Nullable;
 
 /**

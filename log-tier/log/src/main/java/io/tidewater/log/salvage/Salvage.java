@@ -6,6 +6,7 @@ import io.tidewater.consensus.raft.Epochs;
 import io.tidewater.log.ballast.Ballast;
 import io.tidewater.log.copy.LogMessage;
 import io.tidewater.log.store.PastTicks;
+import io.tidewater.log.store.SetAsideFiles;
 import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.platform.Disk;
 import io.tidewater.platform.Platform;
@@ -24,7 +25,6 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import io.tidewater.log.store.SetAsideFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,10 @@ public final class Salvage implements SetAsideFiles {
   private boolean outOfRoom;
 
   /** What is remembered of a set-aside folder, also once it is gone. */
-  private record Folder(Map<Integer, PastTicks> ticks, Map<Integer, Long> finishedCounts, Map<Integer, ShardSalvage> unfinished) {}
+  private record Folder(
+      Map<Integer, PastTicks> ticks,
+      Map<Integer, Long> finishedCounts,
+      Map<Integer, ShardSalvage> unfinished) {}
 
   /** Reads what is set aside, and empties the replicas that had diverged. Blocks. */
   public Salvage(

@@ -2,7 +2,6 @@ package io.tidewater.log.store;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The ticks that a shard is known to have made before it lost every copy: for each schedule, those

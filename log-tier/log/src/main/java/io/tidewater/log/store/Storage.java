@@ -6,6 +6,7 @@ import io.tidewater.log.store.files.PacedWriter;
 import io.tidewater.log.store.files.ScrubPace;
 import io.tidewater.log.store.files.Space;
 import io.tidewater.log.store.finished.FinishedBudget;
+import io.tidewater.log.store.finished.KeptCount;
 import io.tidewater.log.store.ids.FilterBudget;
 import io.tidewater.log.store.index.NameBudget;
 import io.tidewater.log.store.index.ShardIndex;
@@ -22,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import io.tidewater.log.store.finished.KeptCount;
 import java.util.TreeSet;
 
 /**

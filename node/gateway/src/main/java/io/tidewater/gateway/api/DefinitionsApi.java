@@ -1,6 +1,5 @@
 package io.tidewater.gateway.api;
 
-import io.tidewater.client.AsyncAdmin;
 import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.DefinitionForms;

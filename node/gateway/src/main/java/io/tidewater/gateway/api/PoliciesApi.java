@@ -1,6 +1,9 @@
 package io.tidewater.gateway.api;
 
+import io.tidewater.client.AsyncAdmin;
+import io.tidewater.gateway.cluster.UnknownQueues;
 import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.gateway.json.PolicyForms;
 import io.tidewater.gateway.json.PolicyReader;
 import io.tidewater.protocol.PolicyChange;
@@ -8,9 +11,6 @@ import io.tidewater.protocol.PolicyState;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.access.Right;
 import io.tidewater.protocol.access.Token;
-import io.tidewater.client.AsyncAdmin;
-import io.tidewater.gateway.cluster.UnknownQueues;
-import io.tidewater.gateway.json.JsonObject;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and changes policies. */

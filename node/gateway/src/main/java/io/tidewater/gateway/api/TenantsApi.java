@@ -1,7 +1,9 @@
 package io.tidewater.gateway.api;
 
 import io.tidewater.client.AsyncAdmin;
+import io.tidewater.gateway.cluster.UnknownQueues;
 import io.tidewater.gateway.http.Response;
+import io.tidewater.gateway.json.JsonObject;
 import io.tidewater.gateway.json.PolicyReader;
 import io.tidewater.gateway.json.TenantForms;
 import io.tidewater.protocol.Limits;
@@ -9,8 +11,6 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TenantQuery;
 import java.util.Set;
-import io.tidewater.gateway.cluster.UnknownQueues;
-import io.tidewater.gateway.json.JsonObject;
 import java.util.concurrent.CompletableFuture;
 
 /** Finds the tenants with most jobs, and reads and changes a tenant's pause and limits. */
@@ -42,7 +42,8 @@ final class TenantsApi {
   }
 
   static CompletableFuture<Response> get(Call call) {
-    return formOf(call, call.cluster().admin().tenant(queueOf(call), tenantOf(call))).thenApply(Response::json);
+    return formOf(call, call.cluster().admin().tenant(queueOf(call), tenantOf(call)))
+        .thenApply(Response::json);
   }
 
   static CompletableFuture<Response> merge(Call call) {

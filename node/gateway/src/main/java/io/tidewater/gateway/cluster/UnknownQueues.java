@@ -3,17 +3,19 @@ package io.tidewater.gateway.cluster;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidewater.client.AsyncAdmin;
-import io.tidewater.protocol.ClusterMap;
-import io.tidewater.protocol.UsedQueues;
-import java.util.concurrent.CompletableFuture;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Text;
-import java.util.function.Supplier;
+import io.tidewater.protocol.UsedQueues;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
-/** Tells a misspelt queue from an empty one, for every operation that would otherwise pass for done. */
+/**
+ * Tells a misspelt queue from an empty one, for every operation that would otherwise pass for done.
+ */
 public final class UnknownQueues {
   public static final String FIELD = "unknown_queue";
 
@@ -36,12 +38,14 @@ public final class UnknownQueues {
   }
 
   public static String describe(String queue) {
-    return "the queue " + Text.printable(queue) + " has never had a job or a policy; check its name";
+    return "the queue "
+        + Text.printable(queue)
+        + " has never had a job or a policy; check its name";
   }
 
   /**
-   * Adds {@code unknown_queue} to the answer to a pause of such a queue. It asks first, as the pause
-   * is a policy. Other settings often come before a queue's first job.
+   * Adds {@code unknown_queue} to the answer to a pause of such a queue. It asks first, as the
+   * pause is a policy. Other settings often come before a queue's first job.
    */
   public static CompletableFuture<JsonObject> flagPause(
       AsyncAdmin admin,
@@ -54,12 +58,13 @@ public final class UnknownQueues {
     return includes(admin, queue)
         .thenCompose(isUnknown ->
             make.get()
-                .thenApply(answer -> out -> {
-                  answer.writeFields(out);
-                  if (isUnknown) {
-                    out.writeBooleanProperty(FIELD, true);
-                  }
-                }));
+                .thenApply(answer ->
+                    out -> {
+                      answer.writeFields(out);
+                      if (isUnknown) {
+                        out.writeBooleanProperty(FIELD, true);
+                      }
+                    }));
   }
 
   /** A leader tells of a use until it is on record, so the record is read after the statistics. */

@@ -43,6 +43,7 @@ class KnownQueuesTest {
         used,
         null,
         null,
-        null, null);
+        null,
+        null);
   }
 }

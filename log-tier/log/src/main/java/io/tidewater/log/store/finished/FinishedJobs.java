@@ -6,6 +6,7 @@ import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.files.ReadGate;
 import io.tidewater.log.store.index.Keys;
 import io.tidewater.platform.Background.Pool;
+import io.tidewater.platform.Disk;
 import io.tidewater.platform.Index;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
@@ -33,7 +34,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import io.tidewater.platform.Disk;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -709,7 +709,8 @@ public final class FinishedJobs {
       List<FinishedTable> merged, List<List<Finished>> batches, long dropsThroughMillis) {
     List<FinishedTable> deleted = List.copyOf(garbage);
     var write =
-        new TableWrite(disk,
+        new TableWrite(
+            disk,
             index,
             keys,
             nextTable++,

@@ -3,6 +3,7 @@ package io.tidewater.log.store.finished;
 import io.tidewater.log.store.entry.Finished;
 import io.tidewater.log.store.entry.Hidden;
 import io.tidewater.log.store.index.Keys;
+import io.tidewater.platform.Disk;
 import io.tidewater.platform.DiskFullException;
 import io.tidewater.platform.Index;
 import io.tidewater.protocol.JobKey;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import io.tidewater.platform.Disk;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
