@@ -46,6 +46,8 @@ final class FailureDetector {
   private final Long2LongHashMap lostTouchAtMillis = new Long2LongHashMap(NEVER);
   private final Long2LongHashMap answeredAtMillis = new Long2LongHashMap(NEVER);
 
+  private final LossyLinks lossyLinks = new LossyLinks();
+
   private int shards;
 
   FailureDetector(Platform platform) {
@@ -81,6 +83,20 @@ final class FailureDetector {
     if (lostTouch) {
       lostTouchAtMillis.put(node, nowMillis());
     }
+    RelayMessage.Renewal renewal =
+        switch (message) {
+          case RelayMessage.Demand demand -> demand.renewal();
+          case RelayMessage.Opened opened -> opened.renewal();
+          case RelayMessage.DispatcherHeartbeat(var beats) when !beats.isEmpty() -> beats.getFirst().renewal();
+          default -> null;
+        };
+    if (renewal != null && node != platform.self()) {
+      lossyLinks.heard(node, renewal.sentAtMillis(), nowMillis());
+    }
+  }
+
+  boolean hasLossyLink(int node) {
+    return lossyLinks.isLossy(node, nowMillis());
   }
 
   /**

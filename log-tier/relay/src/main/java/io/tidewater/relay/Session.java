@@ -482,9 +482,9 @@ final class Session {
     return phase == Phase.WRITTEN_OFF;
   }
 
-  /** Whether its dispatcher answers, but has long been unable to start jobs. */
+  /** Whether its dispatcher answers, but has long been unable to start jobs, or often is. */
   boolean lags() {
-    return startLease.keepsComingLate();
+    return startLease.keepsComingLate() || detector.hasLossyLink(node());
   }
 
   boolean isInRound(long theRound) {

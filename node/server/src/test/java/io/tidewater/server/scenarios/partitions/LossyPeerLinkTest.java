@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The link between node 1 and the dispatcher, which is node 2, is bad. All others are sound. */
 class LossyPeerLinkTest {
@@ -27,7 +26,6 @@ class LossyPeerLinkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "lossy-peer-link-stays-in-use", withExceptions = AssertionError.class)
   void andBesideOneThatLosesPackets() {
     assertPromptAfter(() ->
         world
