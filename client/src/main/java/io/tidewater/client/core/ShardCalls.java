@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.CancelCall;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
@@ -11,6 +12,7 @@ import io.tidewater.protocol.message.ShardRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,11 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
   }
 
   private final long timeoutMillis;
+  private final TreeSet<Long> openCancels = new TreeSet<>();
+  private long lastCancel;
+
+  /** Drawn at the first cancel. */
+  private long cancelSender;
 
   ShardCalls(Cluster cluster, long timeoutMillis, Call.Kind kind) {
     super(cluster, new InFlight<>(cluster, timeoutMillis), kind, SEARCH_ROUND_MILLIS);
@@ -118,41 +125,58 @@ final class ShardCalls extends Batcher<ShardCalls.Pending> {
 
   private CompletableFuture<Optional<JobView>> cancelOrLookAgain(
       JobView job, String id, @Nullable JobKey only, Caller caller) {
-    String queue = job.job().queue();
-    return remove(queue, id, job.key(), caller)
+    long serial = ++lastCancel;
+    openCancels.add(serial);
+    cancelSender = cancelSender != 0 ? cancelSender : cluster.random.nextLong();
+    var call =
+        new CancelCall(
+            cancelSender, openCancels.first(), serial, job.state(), job.attempts(), job.atMillis());
+    return remove(job, id, call, caller)
+        .whenComplete((gone, thrown) -> openCancels.remove(serial))
         .thenCompose(gone ->
             gone.isPresent()
                 ? CompletableFuture.completedFuture(gone)
-                : lookUpAndCancel(queue, id, only, caller));
+                : lookUpAndCancel(job.job().queue(), id, only, caller));
   }
 
   private CompletableFuture<Optional<JobView>> remove(
-      String queue, String id, JobKey key, Caller caller) {
-    Question question = (request, shard) -> new ShardRequest.Cancel(request, shard, queue, id, key);
-    return start(new Pending(key.hash(), question, false), caller)
-        .thenApply(reply -> firstJob((ShardReply.Page) reply))
+      JobView job, String id, CancelCall call, Caller caller) {
+    Question question =
+        (request, shard) ->
+            new ShardRequest.Cancel(request, shard, job.job().queue(), id, job.key(), call);
+    return start(new Pending(job.key().hash(), question, false), caller)
+        .thenApply(reply -> (ShardReply.Page) reply)
+        .thenApply(page -> isConfirmation(page) ? Optional.of(job) : firstJob(page))
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           return failure == null || !failure.mayBeDone()
               ? CompletableFuture.failedFuture(thrown)
-              : lookUp(queue, id, false)
+              : settleDoubt(job, id, call, caller)
                   .exceptionally(unanswered -> Optional.empty())
-                  .thenCompose(found ->
-                      found.filter(job -> job.key().equals(key)).isPresent()
-                          ? removeAgain(queue, id, key, caller, failure)
+                  .thenCompose(gone ->
+                      gone.isPresent()
+                          ? CompletableFuture.completedFuture(gone)
                           : CompletableFuture.failedFuture(failure));
         });
   }
 
-  /** If the job has gone by now, the try that is in doubt may be what removed it. */
-  private CompletableFuture<Optional<JobView>> removeAgain(
-      String queue, String id, JobKey key, Caller caller, Failure doubt) {
-    return remove(queue, id, key, caller)
-        .exceptionally(unanswered -> Optional.empty())
-        .thenCompose(gone ->
-            gone.isPresent()
-                ? CompletableFuture.completedFuture(gone)
-                : CompletableFuture.failedFuture(doubt));
+  /** Empty if the job has gone, and its shard does not know whether this call removed it. */
+  private CompletableFuture<Optional<JobView>> settleDoubt(
+      JobView job, String id, CancelCall call, Caller caller) {
+    List<String> queues = List.of(job.job().queue());
+    return ask(
+            JobKey.hashOf(id),
+            (request, shard) ->
+                new ShardRequest.Lookup(request, shard, queues, id, false, null, null, call))
+        .thenCompose(page ->
+            firstJob(page).filter(found -> found.key().equals(job.key())).isPresent()
+                ? remove(job, id, call, caller)
+                : CompletableFuture.completedFuture(
+                    isConfirmation(page) ? Optional.of(job) : Optional.empty()));
+  }
+
+  private static boolean isConfirmation(ShardReply.Page page) {
+    return page.count() > 0 && page.jobs().isEmpty();
   }
 
   @Override

@@ -87,7 +87,8 @@ final class FailureDetector {
         switch (message) {
           case RelayMessage.Demand demand -> demand.renewal();
           case RelayMessage.Opened opened -> opened.renewal();
-          case RelayMessage.DispatcherHeartbeat(var beats) when !beats.isEmpty() -> beats.getFirst().renewal();
+          case RelayMessage.DispatcherHeartbeat(var beats) when !beats.isEmpty() ->
+              beats.getFirst().renewal();
           default -> null;
         };
     if (renewal != null && node != platform.self()) {

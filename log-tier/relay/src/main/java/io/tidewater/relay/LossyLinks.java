@@ -45,7 +45,8 @@ final class LossyLinks {
     link.stalls = hasStalledLately(link, nowMillis) ? link.stalls + 1 : 1;
     link.stalledAtMillis = nowMillis;
     // Where several links stall, this node or the whole cluster is overloaded, and no move helps.
-    long stalling = links.values().stream().filter(each -> hasStalledLately(each, nowMillis)).count();
+    long stalling =
+        links.values().stream().filter(each -> hasStalledLately(each, nowMillis)).count();
     if (link.stalls >= STALLS_MAX && stalling == 1) {
       if (!isLossy(node, nowMillis)) {
         LOG.info("the link from node {} keeps stalling, so its dispatcher is passed over", node);

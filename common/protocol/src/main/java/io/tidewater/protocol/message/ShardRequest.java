@@ -1,5 +1,6 @@
 package io.tidewater.protocol.message;
 
+import io.tidewater.protocol.CancelCall;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
@@ -123,6 +124,7 @@ public sealed interface ShardRequest extends Request {
    * @param withFinished set if a job that has finished may be the latest. Earlier clients cannot
    *     read one
    * @param only the job that is meant, if not the latest
+   * @param cancel if this call has removed its job, the page has a count of 1 and no job
    */
   @Tag(14)
   record Lookup(
@@ -132,14 +134,26 @@ public sealed interface ShardRequest extends Request {
       String id,
       boolean withDead,
       @Extension(value = 855, advisory = true) @Nullable Boolean withFinished,
-      @Extension(856) @Nullable JobKey only)
+      @Extension(856) @Nullable JobKey only,
+      @Extension(value = 6341, advisory = true) @Nullable CancelCall cancel)
       implements ShardRequest {
     public Lookup(long requestId, int shard, List<String> queues, String id, boolean withDead) {
       this(requestId, shard, queues, id, withDead, null, null);
     }
 
+    public Lookup(
+        long requestId,
+        int shard,
+        List<String> queues,
+        String id,
+        boolean withDead,
+        @Nullable Boolean withFinished,
+        @Nullable JobKey only) {
+      this(requestId, shard, queues, id, withDead, withFinished, only, null);
+    }
+
     public Lookup in(List<String> others) {
-      return new Lookup(requestId, shard, others, id, withDead, withFinished, only);
+      return new Lookup(requestId, shard, others, id, withDead, withFinished, only, cancel);
     }
   }
 
@@ -157,6 +171,7 @@ public sealed interface ShardRequest extends Request {
    * Answered by {@link ShardReply.Page} with the unfinished job that was removed, if any.
    *
    * @param only the job that is meant, so that a late copy spares a later one with its ID
+   * @param call if an earlier try of it has removed the job, the page has a count of 1 and no job
    */
   @Tag(15)
   record Cancel(
@@ -164,10 +179,15 @@ public sealed interface ShardRequest extends Request {
       int shard,
       String queue,
       String id,
-      @Extension(value = 112, advisory = true) @Nullable JobKey only)
+      @Extension(value = 112, advisory = true) @Nullable JobKey only,
+      @Extension(value = 6342, advisory = true) @Nullable CancelCall call)
       implements ShardRequest {
     public Cancel(long requestId, int shard, String queue, String id) {
       this(requestId, shard, queue, id, null);
+    }
+
+    public Cancel(long requestId, int shard, String queue, String id, @Nullable JobKey only) {
+      this(requestId, shard, queue, id, only, null);
     }
   }
 

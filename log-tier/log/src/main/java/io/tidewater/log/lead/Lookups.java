@@ -10,6 +10,7 @@ import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.log.store.finished.Search;
+import io.tidewater.protocol.CancelCall;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -48,6 +49,7 @@ public final class Lookups {
   private final Supplier<ShardLeader.Listener> relay;
   private final BooleanSupplier isOnlyCopy;
   private final Clock clock;
+  private final CancelMarks cancelMarks;
 
   Lookups(
       ShardStore store,
@@ -71,6 +73,7 @@ public final class Lookups {
     this.isOnlyCopy = isOnlyCopy;
     this.clock = clock;
     reads = new StoreReads(store);
+    cancelMarks = new CancelMarks(proposals);
   }
 
   void lookUp(Call call, ShardRequest.Lookup request) {
@@ -80,6 +83,11 @@ public final class Lookups {
         request.queues(),
         request.only(),
         applied -> {
+          if (cancelMarks.has(request.cancel())) {
+            call.answeredThrough(relay.get()::afterDrops);
+            confirmCancel(call);
+            return;
+          }
           for (JobRef job : withSuccessors(request.id(), applied)) {
             if (job.isInLine() && !turns.settle(job, () -> lookUp(call, request))) {
               return;
@@ -235,6 +243,10 @@ public final class Lookups {
                       .filter(job -> request.only() == null || job.key().equals(request.only()))
                       .toList(),
                   jobs);
+          if (found.isEmpty() && cancelMarks.has(request.call())) {
+            confirmCancel(call);
+            return;
+          }
           for (CurrentJob cancelled : found) {
             JobRef job = cancelled.job();
             if (idHolders.keepsFinished(job) && !read.containsKey(job.sequence())) {
@@ -254,10 +266,24 @@ public final class Lookups {
               call.redirect();
               return;
             }
+            CancelCall named = request.call();
+            // The caller cannot say which payload it saw.
+            boolean isAsSeen =
+                named != null
+                    && job.version() == null
+                    && named.saw(view(job, null, request.id(), false, mayBeRunning(job)));
             idHolders.cancel(job, request.id(), record, jobs);
+            if (named != null && isAsSeen) {
+              cancelMarks.note(named);
+            }
           }
           replyWithJobs(call, found, request.id(), new byte[0]);
         });
+  }
+
+  private void confirmCancel(Call call) {
+    proposals.afterCommit(
+        () -> call.reply(new ShardReply.Page(call.id(), 1, List.of(), new byte[0])));
   }
 
   /**
