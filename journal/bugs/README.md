@@ -177,7 +177,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [With tokens, a dispatcher did not hear that a worker has other sources](guard-drops-other-sources.md)
 - [Fixed: a caller that closes its sending side got a large reply cut short](half-close-cuts-reply.md)
 - [After an accepted loss, a handover let finished jobs run again](handover-abandons-lost-finishes.md)
-- [A handover for a slow disk leaves a cancel in doubt](handover-leaves-cancel-in-doubt.md)
+- [A handover for a slow disk left a cancel in doubt](handover-leaves-cancel-in-doubt.md)
 - [A job that hangs at an unnamed poller may be spared its attempt](hang-beside-long-lease.md)
 - [Closing the terminal of `work` failed its running jobs](hang-up-fails-jobs.md)
 - [While the format was held, a healthy node took itself for replaced](held-node-takes-itself-for-replaced.md)
@@ -258,7 +258,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A completed ID can read `dead` again](look-up-falls-back-to-other-types-letter.md)
 - [A look-up gave an older job's end](look-up-gives-older-jobs-end.md)
 - [A look-up missed a job that was being redriven](lookup-during-redrive.md)
-- [A link between two nodes that loses packets stays in use](lossy-peer-link-stays-in-use.md)
+- [A link between two nodes that lost packets stayed in use](lossy-peer-link-stays-in-use.md)
 - [A lost copy was not replaced where no node had room for a whole shard](lost-copy-fits-nowhere.md)
 - [An only copy that lost its index in a move stayed down](lost-index-in-a-move.md)
 - [A lost index ran completed, remembered jobs again](lost-index-reruns-remembered-jobs.md)
