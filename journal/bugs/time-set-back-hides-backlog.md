@@ -39,6 +39,11 @@ The last could be mended in the same way. The others need a stored mark of which
 | Rewrite every job's times | A pass over the whole backlog, which must survive failovers and splits |
 
 **The last fix** removes the race, and leaves the ages alone. `ClockStep` closes the cluster as a restore does, waits out the second that counts may lag, counts, steps, waits until every node that answers has followed, and opens it.
-A step back therefore needs the control group, which a step forward still does not. A bare `AcceptClocks` request, which no released command of this format sends, still steps at once: `StaleTest` relies on that.
+A step back therefore needs the control group, which a step forward still does not.
 
-**Tests.** `ClockStepTest` replaces the two of `TimeSetBackTest` that stood for a job saved in the gap. `AcceptClocksTest` has the rule for the refusal.
+**The bare request.** That guard was all in the client, and the node stepped for any `AcceptClocks`. The command itself sent one whenever it saw no gap backward, so a step of the clocks just then passed too. Forward, it ended a job's delay of half an hour at once.
+The node now decides (`ClockSteps`), by the step that it is about to take. It goes back only in a cluster that is closed and has been counted, and forward only for a request that says waits may end early.
+
+Counting before a step forward too, and refusing while any job is unfinished, was weighed on paper. No count has the remembered IDs or the shards' memory of resends, which would still end early. And one job that is delayed for a month would keep the gap open, which past 15 minutes refuses signed SQS requests.
+
+**Tests.** `ClockStepTest` replaces the two of `TimeSetBackTest` that stood for a job saved in the gap. `AcceptClocksTest` has the rule for the refusal. `SteppedClocksTest.aBareRequestMovesNothing` has the node's.

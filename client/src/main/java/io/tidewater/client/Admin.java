@@ -301,13 +301,20 @@ public final class Admin {
   }
 
   /**
-   * Sets cluster time to the machines' clocks, after those were stepped. If that moves it forward,
-   * every delay, retry and expiry that is under way ends sooner by as much. A move back is refused
-   * as {@code jobs_unfinished} while any job is due or running, and otherwise closes the cluster
-   * for a few seconds.
+   * Sets cluster time to the machines' clocks, after those were stepped. A move forward is refused
+   * as {@code waits_end_early}. A move back is refused as {@code jobs_unfinished} while any job is
+   * due or running, and otherwise closes the cluster for a few seconds.
    */
   public void acceptClocks() {
-    ClockStep.take(engine, this);
+    ClockStep.take(engine, this, /* endsWaitsEarly= */ false);
+  }
+
+  /**
+   * As {@link #acceptClocks}, but it also moves forward. Every delay, retry, lease, expiry and
+   * retention that is under way then ends sooner by as much.
+   */
+  public void acceptClocksEndingWaitsEarly() {
+    ClockStep.take(engine, this, /* endsWaitsEarly= */ true);
   }
 
   /** Keeps the cluster's format from raising itself, so that an upgrade can be rolled back. */

@@ -372,8 +372,8 @@ public final class AsyncAdmin {
     return change(id -> new ControlRequest.AcceptRisk(id, shard));
   }
 
-  CompletableFuture<Long> stepClocks() {
-    return change(ControlRequest.AcceptClocks::new);
+  CompletableFuture<Long> stepClocks(boolean endsWaitsEarly) {
+    return change(id -> new ControlRequest.AcceptClocks(id, endsWaitsEarly));
   }
 
   public CompletableFuture<PolicyState> holdFormat() {

@@ -1,8 +1,12 @@
 package io.tidewater.client;
 
+import static io.tidewater.protocol.ClockSteps.COUNTED;
+import static io.tidewater.protocol.ClockSteps.COUNTING;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidewater.protocol.ClockSteps;
 import io.tidewater.protocol.ClosedForRestore;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.Policy;
 import java.util.concurrent.CompletableFuture;
@@ -12,9 +16,6 @@ import java.util.concurrent.CompletableFuture;
  * it is taken only with none, and while the cluster is closed to new ones. Blocking.
  */
 final class ClockStep {
-  private static final String NAME = "accept-clocks";
-  private static final Policy CLOSED = ClosedForRestore.policyFor(NAME);
-
   /** Statistics may lack a job that was saved within the last second. */
   private static final long COUNTS_AGE_MILLIS = 1_100;
 
@@ -24,26 +25,30 @@ final class ClockStep {
   private ClockStep() {}
 
   /** If the step's fate is unknown the cluster stays closed, until another call. */
-  static void take(Engine engine, Admin admin) {
+  static void take(Engine engine, Admin admin, boolean endsWaitsEarly) {
     ClusterStats stats = admin.stats(true);
     var closure = new Closure(admin.forSteps());
-    boolean isLeftClosed =
-        NAME.equals(ClosedForRestore.backupOf(engine.await(admin.async()::topology).map()));
+    ClusterMap map = engine.await(admin.async()::topology).map();
+    boolean isLeftClosed = ClockSteps.NAME.equals(ClosedForRestore.backupOf(map));
     if (!isLeftClosed) {
       if (stats.clockGapMillis() >= 0) {
-        engine.await(admin.async()::stepClocks);
+        engine.await(() -> admin.async().stepClocks(endsWaitsEarly));
         return;
       }
       // A cluster that is plainly busy is not disturbed.
       check(stats);
     }
-    closure.replace(Policy.EMPTY, CLOSED);
+    Policy found = map.policies().getOrDefault(ClosedForRestore.POLICY, Policy.EMPTY);
+    closure.replace(isLeftClosed ? found : Policy.EMPTY, COUNTING);
+    Policy closed = COUNTING;
     try {
       pause(engine, COUNTS_AGE_MILLIS);
       check(admin.stats(true));
-      engine.await(admin.async()::stepClocks);
+      closure.replace(COUNTING, COUNTED);
+      closed = COUNTED;
+      stepOnceClosureIsKnown(engine, admin, endsWaitsEarly);
     } catch (TidewaterException.NotDone e) {
-      closure.replace(CLOSED, Policy.EMPTY);
+      closure.replace(closed, Policy.EMPTY);
       throw e;
     }
     // The other nodes follow within a round trip, and must not save a job before.
@@ -56,7 +61,22 @@ final class ClockStep {
       }
       pause(engine, FOLLOW_MILLIS);
     }
-    closure.replace(CLOSED, Policy.EMPTY);
+    closure.replace(COUNTED, Policy.EMPTY);
+  }
+
+  /** An edit waits for the shards' leaders, and the node that is asked may be none. */
+  private static void stepOnceClosureIsKnown(Engine engine, Admin admin, boolean endsWaitsEarly) {
+    for (int tries = 0; ; tries++) {
+      try {
+        engine.await(() -> admin.async().stepClocks(endsWaitsEarly));
+        return;
+      } catch (TidewaterException.NotDone e) {
+        if (tries == FOLLOW_TRIES || !e.code().equals(ClockSteps.NOT_CLOSED)) {
+          throw e;
+        }
+      }
+      pause(engine, FOLLOW_MILLIS);
+    }
   }
 
   private static void pause(Engine engine, long millis) {

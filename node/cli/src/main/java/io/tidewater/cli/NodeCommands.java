@@ -266,13 +266,23 @@ final class NodeCommands {
       name = "accept-clocks",
       header = "Set cluster time to the machines' clocks, after those were stepped.",
       description =
-          "If they are ahead, the delays, retries, leases and expiries that are under way end sooner by as much."
-              + " If they are behind, they end later, and the command refuses while any job is due or running.")
+          "If they are behind, the waits that are under way end later by as much, and the command refuses while any job is due or running."
+              + " If they are ahead, it needs --end-waits-early.")
   static final class AcceptClocks extends ClientCommand {
+    @Option(
+        names = "--end-waits-early",
+        description =
+            "Also move forward, which ends delays, retries, leases, expiries and retentions that much early.")
+    private boolean endsWaitsEarly;
+
     @Override
     boolean run(Tidewater client) {
       long gapMillis = client.admin().stats(false).clockGapMillis();
-      client.admin().acceptClocks();
+      if (endsWaitsEarly) {
+        client.admin().acceptClocksEndingWaitsEarly();
+      } else {
+        client.admin().acceptClocks();
+      }
       output.print(
           json -> json.writeNumberProperty("moved_ms", gapMillis),
           gapMillis == 0

@@ -8,8 +8,13 @@ import io.tidewater.control.TimeVote.Reading;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClockSteps;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.message.ControlReply;
+import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.wire.Extension;
 import java.io.IOException;
 import java.util.Comparator;
@@ -251,20 +256,31 @@ public final class ClusterClock implements Clock {
     }
   }
 
-  /** Closes the gap on every node. Returns false, and does nothing, unless most clocks agree. */
-  public boolean acceptMachineClocks(ClusterMap map) {
-    Optional<Reading> machines = machinesMajority();
-    machines.ifPresent(time -> {
-      resets++;
-      gapMillis = 0;
-      moveTo(time.offsetMillis(), "the machines' clocks, as an operator asked");
-      startKeeping();
-      map.members().stream()
-          .map(ClusterMap.Member::id)
-          .filter(node -> node != platform.self())
-          .forEach(peers::ask);
-    });
-    return machines.isPresent();
+  /** Closes the gap on every node, or refuses and does nothing. */
+  public Reply accept(ControlRequest.AcceptClocks request, ClusterMap map) {
+    Reading machines = machinesMajority().orElse(null);
+    if (machines == null) {
+      return new Refusal.Rejected(
+          request.requestId(),
+          "clocks_disagree",
+          "most machines' clocks must agree first; start the nodes that are down, and mend NTP");
+    }
+    if (!machines.agreesWith(current())) {
+      Refusal.Rejected objection =
+          ClockSteps.objectionTo(request, machines.offsetMillis() - offsetMillis, map);
+      if (objection != null) {
+        return objection;
+      }
+      moveTo(machines.offsetMillis(), "the machines' clocks, as an operator asked");
+    }
+    resets++;
+    gapMillis = 0;
+    startKeeping();
+    map.members().stream()
+        .map(ClusterMap.Member::id)
+        .filter(node -> node != platform.self())
+        .forEach(peers::ask);
+    return new ControlReply.Done(request.requestId(), map.clusterId(), map.version());
   }
 
   public void receive(int from, TimeMessage message) {

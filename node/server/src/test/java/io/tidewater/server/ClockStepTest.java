@@ -36,14 +36,22 @@ class ClockStepTest {
   }
 
   @Test
-  void theClusterIsClosedForAStepBackAndABacklogPreventsIt(@TempDir Path folder) throws Exception {
+  void aStepForwardMustBeAskedForAndOneBackClosesAClusterWithNoBacklog(@TempDir Path folder)
+      throws Exception {
     var step = new AtomicLong();
     ServerConfig config = ServerConfig.alone(folder, 128 << 20);
     try (Server _ = Server.start(config, () -> new SteppedClock(new SystemClock(), step));
         Founder founder = new Founder(null, "");
         Tidewater client = Tidewater.builder(config.advertise()).build()) {
       founder.found(config.advertise(), 1, 1, Instant.now().plusSeconds(30));
-      stepBack(step, client);
+      stepBy(HOUR, step, client);
+      assertThatThrownBy(client.admin()::acceptClocks)
+          .isInstanceOfSatisfying(
+              TidewaterException.class, e -> assertThat(e.code()).isEqualTo("waits_end_early"));
+      assertThat(client.admin().stats(false).clockGapMillis()).isPositive();
+      client.admin().acceptClocksEndingWaitsEarly();
+      assertThat(client.admin().stats(false).clockGapMillis()).isZero();
+      stepBy(-HOUR, step, client);
 
       var accepted = CompletableFuture.runAsync(client.admin()::acceptClocks);
       while (!accepted.isDone()
@@ -56,7 +64,7 @@ class ClockStepTest {
       assertThat(meanwhile.code()).isEqualTo(ClosedForRestore.CODE);
       assertThat(client.admin().stats(false).clockGapMillis()).isZero();
       client.enqueue(JobRequest.of("t", ""));
-      stepBack(step, client);
+      stepBy(-HOUR, step, client);
       assertThatThrownBy(client.admin()::acceptClocks)
           .isInstanceOfSatisfying(
               TidewaterException.class, e -> assertThat(e.code()).isEqualTo("jobs_unfinished"));
@@ -65,8 +73,9 @@ class ClockStepTest {
     }
   }
 
-  private static void stepBack(AtomicLong step, Tidewater client) throws InterruptedException {
-    step.addAndGet(-HOUR);
+  private static void stepBy(long millis, AtomicLong step, Tidewater client)
+      throws InterruptedException {
+    step.addAndGet(millis);
     while (client.admin().stats(false).clockGapMillis() == 0) {
       Thread.sleep(50);
     }

@@ -172,10 +172,12 @@ public sealed interface ControlRequest extends Request {
 
   /**
    * Sets cluster time to what most machines' clocks show. Answered by {@link ControlReply.Done}, or
-   * refused as {@code clocks_disagree}.
+   * refused as {@code clocks_disagree}, or by {@link io.tidewater.protocol.ClockSteps}.
+   *
+   * @param endsWaitsEarly the caller accepts what a step forward does
    */
   @Tag(4300)
-  record AcceptClocks(long requestId) implements ControlRequest {}
+  record AcceptClocks(long requestId, boolean endsWaitsEarly) implements ControlRequest {}
 
   /** Answered by {@link ControlReply.Done}. Refused unless every member can read that format. */
   @Tag(59)

@@ -21,15 +21,12 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Topology;
-import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.DispatchMessage;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
-import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
-import io.tidewater.protocol.message.Reply;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.mirror.Primary;
@@ -351,16 +348,6 @@ public final class Node implements Side {
     }
   }
 
-  private Reply acceptClocks(long requestId) {
-    ClusterMap map = topology().map();
-    return clock.acceptMachineClocks(map)
-        ? new ControlReply.Done(requestId, map.clusterId(), map.version())
-        : new Refusal.Rejected(
-            requestId,
-            "clocks_disagree",
-            "most machines' clocks must agree first; start the nodes that are down, and mend NTP");
-  }
-
   private void setCutOff(boolean cutOff) {
     control.setCutOff(cutOff);
     dispatcher.setCutOff(cutOff);
@@ -449,7 +436,8 @@ public final class Node implements Side {
         case Routing.CheckNode request -> witness.check(client, request);
         case ShardRequest request when router.serves(client) -> router.passOn(client, request);
         case ShardRequest request -> takeForShard(client, request);
-        case ControlRequest.AcceptClocks request -> client.send(acceptClocks(request.requestId()));
+        case ControlRequest.AcceptClocks request ->
+            client.send(clock.accept(request, topology().map()));
         case ControlRequest request -> control.receive(client, request);
         default -> {
           LOG.debug("A client sent a {}, which is no request", nameOf(message));

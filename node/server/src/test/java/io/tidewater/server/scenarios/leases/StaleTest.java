@@ -7,11 +7,13 @@ import static io.tidewater.protocol.Outcome.Status.OK;
 import static io.tidewater.protocol.Outcome.Status.STALE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.protocol.ClockSteps;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.RelayMessage;
+import io.tidewater.server.scenarios.Rules;
 import io.tidewater.server.scenarios.SmallCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,7 +181,9 @@ class StaleTest {
     long endedByMillis = cluster.node(survivor).timeMillis();
     cluster.hosts.forEach(host -> host.jumpWallClock(-300_000));
     cluster.world.runFor(2_000);
-    cluster.ask(survivor, new ControlRequest.AcceptClocks(1));
+    new Rules(cluster).closeFor(ClockSteps.NAME);
+    cluster.ask(survivor, new ControlRequest.AcceptClocks(1, false));
+    new Rules(cluster).closeFor(null);
     cluster.world.runFor(60_000);
     assertThat(cluster.node(survivor).timeMillis()).isLessThan(endedByMillis - 100_000);
     assertThat(cluster.tellShard(Outcome.of(lease, EXTEND))).isEqualTo(STALE);

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClockSteps;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.server.rehearsal.HostedNode;
+import io.tidewater.server.scenarios.Rules;
 import io.tidewater.server.scenarios.SmallCluster;
 import io.tidewater.world.Host;
 import java.util.List;
@@ -249,10 +251,13 @@ class SteppedClocksTest {
     cluster.awaitReady();
     stepEveryClock(millis);
     cluster.world.runFor(3_000);
+    if (millis < 0) {
+      new Rules(cluster).closeFor(ClockSteps.NAME);
+    }
     cluster.host(2).crash();
     cluster.host(3).pause();
 
-    assertThat(cluster.ask(8, new ControlRequest.AcceptClocks(1)))
+    assertThat(cluster.ask(8, new ControlRequest.AcceptClocks(1, millis > 0)))
         .isInstanceOf(ControlReply.Done.class);
 
     cluster.world.runFor(3_000);
@@ -266,12 +271,32 @@ class SteppedClocksTest {
     assertTimeIsOffBy(millis, 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "3600000, false, waits_end_early",
+    "-3600000, false, cluster_open",
+    "-3600000, true, cluster_open"
+  })
+  void aBareRequestMovesNothing(long millis, boolean endsWaitsEarly, String code) {
+    enqueueDelayed(HOUR / 2);
+    stepEveryClock(millis);
+    cluster.world.runFor(3_000);
+
+    assertThat(cluster.ask(1, new ControlRequest.AcceptClocks(1, endsWaitsEarly)))
+        .isInstanceOfSatisfying(
+            Refusal.Rejected.class, refusal -> assertThat(refusal.code()).isEqualTo(code));
+
+    cluster.world.runFor(3_000);
+    assertTimeIsOffBy(0, millis);
+    assertThat(cluster.lease(0)).isEmpty();
+  }
+
   @Test
   void theCommandGoesByMostClocksAndNotByThatOfTheNodeThatIsAsked() {
     stepEveryClock(HOUR);
     cluster.host(1).jumpWallClock(HOUR);
     cluster.world.runFor(3_000);
-    cluster.ask(1, new ControlRequest.AcceptClocks(1));
+    cluster.ask(1, new ControlRequest.AcceptClocks(1, true));
     cluster.world.runFor(2_000);
     assertTimeIsOffBy(HOUR, 0);
   }
@@ -281,7 +306,7 @@ class SteppedClocksTest {
     cluster.host(1).jumpWallClock(HOUR);
     cluster.host(2).jumpWallClock(2 * HOUR);
     cluster.world.runFor(3_000);
-    assertThat(cluster.ask(1, new ControlRequest.AcceptClocks(1)))
+    assertThat(cluster.ask(1, new ControlRequest.AcceptClocks(1, true)))
         .isInstanceOf(Refusal.Rejected.class);
     assertTimeIsOffBy(0, 0);
   }

@@ -3,11 +3,13 @@ package io.tidewater.server.scenarios.time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.gateway.json.TypeSummary;
+import io.tidewater.protocol.ClockSteps;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.server.scenarios.Rules;
 import io.tidewater.server.scenarios.SmallCluster;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +37,9 @@ class TimeSetBackTest {
   private void setTimeBack() {
     cluster.hosts.forEach(host -> host.jumpWallClock(-3_600_000));
     cluster.world.runFor(3_000);
-    cluster.ask(1, new ControlRequest.AcceptClocks(1));
+    new Rules(cluster).closeFor(ClockSteps.NAME);
+    cluster.ask(1, new ControlRequest.AcceptClocks(1, false));
+    new Rules(cluster).closeFor(null);
     cluster.world.runFor(2_000);
   }
 
