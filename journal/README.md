@@ -221,6 +221,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Whose trace does a batched job carry? | [trace-of-each-job](trace-of-each-job.md) |
 | How does the dashboard know when an incident began? | [history](history.md) |
 | How are the manual's recipes kept true? | [recipes](recipes.md) |
+| Can a newcomer use the manual? | [first-reading](first-reading.md) |
 | What does monitoring say when it does not know? | [unknown-is-an-answer](unknown-is-an-answer.md) |
 | How does the dashboard forecast? | [dashboard-forecasts](dashboard-forecasts.md) |
 
