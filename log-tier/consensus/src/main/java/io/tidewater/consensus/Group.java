@@ -33,7 +33,7 @@ public interface Group {
 
   /**
    * The best that a majority of voters has. A silent voter counts as {@code RECLAIMING} for some
-   * seconds, and then not at all.
+   * seconds, and then not at all. It is {@code EXHAUSTED} only if every majority has a full disk.
    */
   Room majorityRoom();
 

@@ -94,6 +94,20 @@ class HandoverTest {
   }
 
   @Seeds
+  void oneFullDiskBesideAReplicaThatIsOverItsMemoryRefusesNothing(long seed) {
+    for (int overrun : List.of(1, 3)) {
+      Cluster cluster = busyAndPreferringNodeOne(seed, 3);
+      cluster.machine(2, 1).room = Room.EXHAUSTED;
+      cluster.machine(overrun, 1).room = Room.OVERRUN;
+      cluster.world.runFor(200);
+      assertThat(cluster.replica(1).majorityRoom()).isEqualTo(Room.OVERRUN);
+
+      cluster.machine(overrun, 1).room = Room.AVAILABLE;
+      cluster.await("it has room", () -> cluster.replica(1).majorityRoom() == Room.AVAILABLE, 500);
+    }
+  }
+
+  @Seeds
   void aFollowerThatTheLogDoesNotReachOffersNoRoom(long seed) {
     Cluster cluster = busyAndPreferringNodeOne(seed, 3);
     cluster.host(3).crash();

@@ -257,10 +257,21 @@ final class Leader {
     Room own = replica.health().room();
     for (Room room : ROOMS) {
       if (log.membership().hasQuorum(node -> roomAt(node, own).compareTo(room) <= 0)) {
-        return room;
+        return room == Room.EXHAUSTED && mostDisksHaveRoom(own) ? Room.OVERRUN : room;
       }
     }
     return Room.OVERRUN;
+  }
+
+  /** A replica that is only over its memory will spill, so jobs wait for it and are not refused. */
+  private boolean mostDisksHaveRoom(Room own) {
+    return log.membership()
+        .hasQuorum(node -> !isLongSilent(node) && roomAt(node, own) != Room.EXHAUSTED);
+  }
+
+  private boolean isLongSilent(int node) {
+    Progress peer = peer(node);
+    return peer != null && peer.silentMillis() >= ROOMLESS_AFTER_MILLIS;
   }
 
   int smallestLogBytes() {
@@ -331,7 +342,7 @@ final class Leader {
 
   private Room roomAt(int node, Room own) {
     Progress peer = peer(node);
-    if (peer != null && peer.silentMillis() >= ROOMLESS_AFTER_MILLIS) {
+    if (isLongSilent(node)) {
       return Room.OVERRUN;
     }
     if (peer != null && peer.room() == Room.AVAILABLE && hasFullStandIn(peer)) {
