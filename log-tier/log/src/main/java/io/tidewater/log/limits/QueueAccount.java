@@ -226,6 +226,9 @@ final class QueueAccount {
           Rivals rivals = rivalsOf(holder, want, turns);
           starts = rivals.ahead() == 0 && rivals.handedOut() == want.keptStarts() ? 1 : 0;
         }
+      } else if (claims == null && rate > 0 && buckets.containsKey(want.limit())) {
+        // A dispatcher returns a start only once, so that must count during a census too.
+        buckets.get(want.limit()).settle(holder.id, want, now);
       }
       if (want.keptStarts() + starts > 0 || claims != null) {
         quietSinceMillis = now;

@@ -37,22 +37,29 @@ final class StartBucket {
       int ahead,
       int takers,
       long now) {
-    int returned = want.unusedStarts();
     window.setRate(ratePerSecond);
-    window.settle(holder, want.keptStarts(), returned, now);
+    settle(holder, want, now);
     perMilli = ratePerSecond / 1_000;
     if (now < filledAtMillis) {
       return 0;
     }
     double depth = perMilli * DEPTH_MILLIS;
     double room = 1 + Math.clamp(2 * depth - handedOut, 0, depth);
-    starts = Math.min(starts + perMilli * (now - filledAtMillis) + returned, room);
+    starts = Math.min(starts + perMilli * (now - filledAtMillis), room);
     filledAtMillis = now;
     double free = Math.min(starts, (double) window.room(now)) - ahead;
     int taken = takers == 0 ? 0 : (int) Math.max(0, Math.min(free, Math.ceil(depth / takers)));
     starts -= taken;
     window.hand(holder, taken, now);
     return taken;
+  }
+
+  /** Takes back the starts that a dispatcher has not used. */
+  void settle(long holder, Want want, long now) {
+    window.settle(holder, want.keptStarts(), want.unusedStarts(), now);
+    if (now >= filledAtMillis) {
+      starts += want.unusedStarts();
+    }
   }
 
   /** Drops what it has saved up. The starts that it has handed out still count. */
