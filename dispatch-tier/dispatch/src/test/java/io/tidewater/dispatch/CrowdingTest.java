@@ -126,12 +126,21 @@ class CrowdingTest {
   }
 
   @Test
+  void creditMakesWayForAJobOfOverAQuarterOfTheMemory() {
+    checkALargeJobStartsBesideRunningTypes(27);
+  }
+
+  @Test
   @ExpectedToFail(value = "outsize-job-waits-for-room", withExceptions = AssertionError.class)
   void aJobOfOverAQuarterOfTheMemoryStartsWithinASecondBesideRunningTypes() {
+    checkALargeJobStartsBesideRunningTypes(40);
+  }
+
+  private static void checkALargeJobStartsBesideRunningTypes(int types) {
     var rig = new Rig(1, MEMORY, 1, 5);
     new FakeWorker(rig, "own", List.of(), 1, false, FakeWorker.sleeping(rig, 1));
     new FakeWorker(rig, List.of(), 200, false, FakeWorker.sleeping(rig, 20_000));
-    IntStream.range(0, 40).forEach(i -> rig.shards.get(i % 5).enqueue("type" + i, 10, 0));
+    IntStream.range(0, types).forEach(i -> rig.shards.get(i % 5).enqueue("type" + i, 10, 0));
     FakeShard own = addShard(rig, "own");
     rig.runMillis(3_000);
 
@@ -210,9 +219,23 @@ class CrowdingTest {
   }
 
   @Test
-  @ExpectedToFail(value = "leaving-type-starts-nothing", withExceptions = AssertionError.class)
   void soTheyDoWhenTheRecordsAreOverTheirBudget() {
     assertThat(lateTypesAmongRunning(47)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "running-types-fill-records", withExceptions = AssertionError.class)
+  void aFurtherTypeStartsWithinASecondThoughRunningTypesFillTheRecords() {
+    var rig = new Rig(1, MEMORY, 1, 1);
+    FakeShard shard = rig.shards.getFirst();
+    new FakeWorker(rig, List.of(), 1_000, false, FakeWorker.sleeping(rig, 20_000));
+    IntStream.range(0, 60).forEach(i -> shard.enqueue("type" + i, 10, 0));
+    rig.runMillis(3_000);
+
+    FakeJob further = shard.enqueue("further", 10, 0);
+    rig.runMillis(1_000);
+
+    assertThat(further.starts).isOne();
   }
 
   /** Each type has a job that runs on, and is then given a quick one. */

@@ -149,6 +149,7 @@ public final class Prefetcher {
     if (pullFor(thin, memory.bufferBytesMax(), now)
         && pullFor(urgent, memory.bufferBytesMax(), now)
         && pullFor(ordinary, memory.bufferBytesMax() * 3 / 4, now)) {
+      memory.awaitPull(0);
       return;
     }
     long inLine = (long) thin.size() + urgent.size() + ordinary.size();
@@ -340,6 +341,13 @@ public final class Prefetcher {
       evict(bytes - roomBytes(memory.bufferBytesMax()), now - STALE_AFTER, workersIdle, now);
       pullFor(urgent, memory.bufferBytesMax(), now);
     }
+    memory.awaitPull(
+        urgent.stream()
+            .filter(lane -> wantsPull(lane) && hasIdleWorker(lane, now))
+            .mapToLong(lane -> lane.nextPull(memory.bufferBytesMax()).bytesMax())
+            .filter(bytes -> bytes <= memory.largestPullBytes())
+            .max()
+            .orElse(0));
     clearingFor =
         urgent.stream()
             .filter(lane -> needsClearing(lane, now))

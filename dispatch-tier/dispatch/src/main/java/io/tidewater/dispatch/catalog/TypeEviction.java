@@ -81,9 +81,14 @@ public final class TypeEviction {
         || sweep(bytes, victims, FORCED_STEPS + 2 * victimsFor(bytes), now)) {
       return true;
     }
-    // Types that always have a job running would otherwise keep their records for good.
+    // Types that always have a job running would otherwise keep their records for good. One whose
+    // job outlasts the wait would not run dry by leaving, and its other jobs would wait for nothing.
     JobType next = ring.isEmpty() ? null : ring.getFirst();
-    if (next != null && next.leases() > 0 && !next.leaving() && 8 * leaving.size() < ring.size()) {
+    if (next != null
+        && next.leases() > 0
+        && !next.leaving()
+        && next.hasTurnedOver(now)
+        && 8 * leaving.size() < ring.size()) {
       leaving.put(next, now);
       setLeaving(next, true, now);
     }

@@ -677,7 +677,7 @@ public final class Leases {
     }
     lease.stop();
     lease.settleStartClaim(now);
-    lease.type().leaseStopped(now);
+    lease.type().leaseStopped(lease.startedAt(), now);
     Pool pool = lease.claim().pool();
     lease.claim().leaseStopped(lease, now);
     pool.line().jobEnded(lease.run().delay(now), clock.wallMillis());

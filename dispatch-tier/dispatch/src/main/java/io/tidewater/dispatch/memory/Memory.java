@@ -28,6 +28,7 @@ public final class Memory {
   private final long limitBytes;
   private final long[] bytesByUse = new long[Use.values().length];
   private long usedBytes;
+  private long awaitedPullBytes;
 
   public Memory(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -53,7 +54,18 @@ public final class Memory {
 
   public long creditBytesMax() {
     // The second bound leaves room for the largest job at the smallest limit.
-    return Math.max(0, Math.min(bytesForJobs() * 5 / 16, limitBytes * 2 / 3 - recordBytes()));
+    long usual = Math.min(bytesForJobs() * 5 / 16, limitBytes * 2 / 3 - recordBytes());
+    return Math.max(0, Math.min(usual, largestPullBytes() - awaitedPullBytes));
+  }
+
+  /** The room that there would be with no credit out and no job here. */
+  public long largestPullBytes() {
+    return bytesForJobs() - limitBytes / 16;
+  }
+
+  /** Credit cannot be evicted, so less is granted while a pull waits for this much. */
+  public void awaitPull(long bytes) {
+    awaitedPullBytes = bytes;
   }
 
   public long bufferBytesMax() {

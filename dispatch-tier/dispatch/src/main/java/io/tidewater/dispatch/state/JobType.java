@@ -54,6 +54,11 @@ public final class JobType implements Throttle.Owner {
   /** For {@code TypeEviction}. */
   private boolean namedAgain;
 
+  /** When {@code TypeEviction} first wanted its record, and how many jobs still run from then. */
+  private long wantedAt = Nanos.NEVER;
+
+  private int runningSinceWanted;
+
   /** Its record is being given up. */
   private boolean leaving;
 
@@ -225,8 +230,18 @@ public final class JobType implements Throttle.Owner {
     return was;
   }
 
+  /** Whether all the jobs have ended that ran when it was first asked this. */
+  public boolean hasTurnedOver(long now) {
+    if (wantedAt == Nanos.NEVER) {
+      wantedAt = now;
+      runningSinceWanted = running;
+    }
+    return runningSinceWanted == 0;
+  }
+
   public void setLeaving(boolean leaves) {
     leaving = leaves;
+    wantedAt = Nanos.NEVER;
   }
 
   /** False if it is on the {@link Agenda} already. */
@@ -253,8 +268,11 @@ public final class JobType implements Throttle.Owner {
     queue.countStart();
   }
 
-  public void leaseStopped(long now) {
+  public void leaseStopped(long leaseStartedAt, long now) {
     running--;
+    if (leaseStartedAt <= wantedAt && runningSinceWanted > 0) {
+      runningSinceWanted--;
+    }
     activeAt = now;
   }
 
