@@ -11,6 +11,13 @@ A lane has one size for its next pull, so a small job of that type waited too, t
 **Cause,** by reading. Records and credit may take two thirds of the memory, and a sixteenth is kept back. That leaves 27% for one job, and clearing the buffer takes no credit back.
 It is enough for the largest payload at the least memory of 4 MiB. But headers weigh twice their length, so a job with very large ones needs more.
 
-No fix has been tried. One would take credit back from the shards while the buffer is being cleared.
+Seven more seeds showed it [before 0.5.0](../closing-sweeps-0.5.0.md), each with a pull of 18.4 to 18.8 KB. In four, credit was what stood in the way. In three, records and leases alone left too little.
 
-**Test.** `CrowdingTest.aJobOfOverAQuarterOfTheMemoryStartsWithinASecondBesideRunningTypes`, which is expected to fail.
+| Change | Result |
+|---|---|
+| [Less credit](../less-credit.patch) whenever records and leases are many | Undone. With hardly any credit, a new type was not noted within a second, and `aLargestJobStartsWithinASecondBesideTheBacklogsOfOthers` failed |
+| Less credit only while a pull waits for its room | Kept. In 64 KB, a job of 18,000 bytes starts within 50 ms beside up to 30 running types, against 23 |
+
+**What is left.** Records and leases cannot be evicted, and may leave less than the job needs. Credit that is out comes back only as it is used, or when a shard has been idle.
+
+**Test.** `CrowdingTest.aJobOfOverAQuarterOfTheMemoryStartsWithinASecondBesideRunningTypes`, which is expected to fail. `creditMakesWayForAJobOfOverAQuarterOfTheMemory` holds the part that is fixed.

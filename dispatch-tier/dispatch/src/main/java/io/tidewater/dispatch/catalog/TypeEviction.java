@@ -82,7 +82,8 @@ public final class TypeEviction {
       return true;
     }
     // Types that always have a job running would otherwise keep their records for good. One whose
-    // job outlasts the wait would not run dry by leaving, and its other jobs would wait for nothing.
+    // job outlasts the wait would not run dry by leaving, and its other jobs would wait for
+    // nothing.
     JobType next = ring.isEmpty() ? null : ring.getFirst();
     if (next != null
         && next.leases() > 0
