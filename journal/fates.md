@@ -79,7 +79,7 @@ Independent, model-run tests and readings listed these against e3d323c4 and late
 | `late-purge-deletes-restored-jobs` | Fixed | [A late copy of a purge deleted restored jobs](bugs/late-purge-deletes-restored-jobs.md) |
 | `later-queue-scales-to-zero` | Fixed | [The autoscaling query gave 0 for a queue with a backlog](bugs/later-queue-scales-to-zero.md) |
 | `leader-that-cannot-commit-keeps-leading` | Fixed | [A leader whose entries reached nobody kept its shard](bugs/leader-that-cannot-commit-keeps-leading.md) |
-| `leaving-type-starts-nothing` | Open | [A type that is to give up its record starts nothing for five seconds](bugs/leaving-type-starts-nothing.md) |
+| `leaving-type-starts-nothing` | Fixed in part | [A type that is to give up its record starts nothing for five seconds](bugs/leaving-type-starts-nothing.md) |
 | `local-clusters-share-ports` | Fixed | [Two local clusters could choose the same ports](bugs/local-clusters-share-ports.md) |
 | `lone-process-stops-as-replaced` | Fixed | [With one copy, a node stopped as "replaced" long after it got a new disk](bugs/lone-process-stops-as-replaced.md) |
 | `long-tracestate-stops-every-worker` | Fixed | [One job with a long `tracestate` ended every `work` that got it](bugs/long-tracestate-stops-every-worker.md) |

@@ -352,6 +352,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A lease of a lost cluster completed another job of the restored one](old-lease-completes-new-job.md)
 - [After two accepted losses, a returning disk brought back finished jobs](old-replica-reruns-finished-jobs.md)
 - [A program that filled the disk once stalled a node a minute later](one-fill-stops-shedding.md)
+- [One full disk of three had enqueues refused](one-full-disk-refuses-jobs.md)
 - [One slow signed SQS sender got a burst of fast ones refused](one-slow-sqs-sender-refuses-others.md)
 - [A backlog behind an order key had an age of zero](ordered-backlog-shows-no-age.md)
 - [An ordered job could start after its expiry](ordered-job-starts-after-expiry.md)
@@ -370,6 +371,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A confirmed pause did not reach nodes that were cut off with a shard's majority](pause-misses-cut-off-pair.md)
 - [A paused Node.js or Python client resent jobs that the shards had forgotten](paused-client-resends-too-late.md)
 - [A dispatcher that was paused with its clocks starts a cancelled job](paused-dispatcher-starts-cancelled-job.md)
+- [A leader that wakes from a pause of its clocks dates plain jobs early](paused-leader-dates-jobs-early.md)
 - [A paused machine made delayed jobs run early](paused-machine-runs-jobs-early.md)
 - [A node that had been paused sent SQS messages by old settings](paused-node-sends-by-old-settings.md)
 - [A paused type's job shows as leased after its lease has ended](paused-orphan-lease-never-ends.md)
@@ -487,6 +489,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`retry-now` misjudged a job whose payload had been replaced](retry-now-misjudges-replaced-job.md)
 - [A due retry waited behind a delayed job that the breaker held](retry-waits-behind-held-job.md)
 - [A job that was given back or lost waited through the backlog again](returned-job-goes-last.md)
+- [A start that a new leader refused still counted against the rate](returned-start-is-dropped.md)
 - [A disk that turned up deleted the last whole copies of jobs that a split had moved](returning-disk-after-split-loses-jobs.md)
 - [A lost disk that turned up was erased if its replicas had moved](returning-disk-is-erased.md)
 - [A node on a lost disk kept a forked map](returning-disk-keeps-forked-map.md)
@@ -495,6 +498,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A node that was away shows an older job's result](returning-node-shows-older-jobs-result.md)
 - [A dispatcher ended a round while its relay was still opening it](round-ends-while-opening.md)
 - [A new payload could not shorten a delay](run-again-keeps-old-delay.md)
+- [A further type waits while running types fill the dispatcher's records](running-types-fill-records.md)
 - [Slow types that ran a job kept the slots from those that ran none](running-types-keep-the-slots.md)
 - [A shard that moved during its salvage answered without its jobs](salvage-answers-after-move.md)
 - [A salvage made dead letters of jobs with no payload](salvage-buries-jobs-without-payload.md)
