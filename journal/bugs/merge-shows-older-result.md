@@ -25,6 +25,7 @@ Unlike the design above it needs nothing of the map, and so has no race with a u
 | Each shard's first leader logs a row for all queues | An entry in every new shard too, and it cannot spare an unused queue |
 
 So a queue that kept results all along under 0.4.0 also takes no merged record from before the upgrade. It keeps its own.
-A restore brings neither the rows nor that time. The restored cluster knows only what its backup has, as with any job that ended after the backup.
 
-**Test.** `RestoreAndMergeTest.aMergeShowsNoRecordOfAnIdWhoseLaterJobLeftNone`, and `norOneFromBeforeAnUpgradeInAQueueThatHadBeenUsed` on the data of 0.4.0.
+**A restore** brings no rows either, so the same could happen to a job that had ended in the backup's cluster. It now sets that time too. Backups of that same cluster are exempt, as their own tombstones hide what is outdated. Otherwise a later one would lose the results between the two.
+
+**Test.** `RestoreAndMergeTest.aMergeShowsNoRecordOfAnIdWhoseLaterJobLeftNone`, and `norOneFromBeforeAnUpgradeInAQueueThatHadBeenUsed` on the data of 0.4.0, and `norOneFromBeforeARestoreUnlessItIsOfTheSameCluster`.

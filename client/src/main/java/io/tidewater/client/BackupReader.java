@@ -10,6 +10,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One pass over a backup, which checks each part before it gives it out. Blocking. */
 final class BackupReader {
@@ -23,7 +24,9 @@ final class BackupReader {
     var digested = new DigestInputStream(in, sha256());
     start = BackupFile.readStart(digested);
     next = BackupFile.read(digested);
-    name = HexFormat.of().formatHex(digested.getMessageDigest().digest(), 0, Long.BYTES);
+    name =
+        namePrefix()
+            + HexFormat.of().formatHex(digested.getMessageDigest().digest(), 0, Long.BYTES);
   }
 
   private static MessageDigest sha256() {
@@ -44,6 +47,15 @@ final class BackupReader {
    */
   String name() {
     return name;
+  }
+
+  /** Whether the backup with that name was taken of the same cluster. */
+  boolean hasClusterOf(@Nullable String otherName) {
+    return otherName != null && otherName.startsWith(namePrefix());
+  }
+
+  private String namePrefix() {
+    return Long.toHexString(start.clusterId()) + "-";
   }
 
   /** Counts the unfinished jobs and the dead letters, for {@code progress} and for its result. */

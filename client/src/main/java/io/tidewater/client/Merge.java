@@ -82,14 +82,16 @@ final class Merge implements Backups.Load {
   }
 
   /**
-   * Under an earlier release a later job with the record's ID could end here and leave no trace.
-   * The shards know of such ends since.
+   * A later job with the record's ID may have left no trace, if it ended under an earlier release
+   * or in a cluster that this one was restored from. That cluster's own backups would hide the
+   * record. The shards know of such ends since.
    */
   private boolean mayPrecedeUntracedJob(JobView view) {
-    Long upgradedAt = map.upgradedAtMillis();
-    return upgradedAt != null
-        && view.atMillis() < upgradedAt
-        && UsedQueues.mayHaveHadJobBy(map, view.job().queue(), upgradedAt);
+    Long tracedFrom = map.endsTracedFromMillis();
+    return tracedFrom != null
+        && !backup.hasClusterOf(map.restoredBackup())
+        && view.atMillis() < tracedFrom
+        && UsedQueues.mayHaveHadJobBy(map, view.job().queue(), tracedFrom);
   }
 
   private boolean isOfDeletedQueue(JobView view) {

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param usedQueues the {@link UsedQueues}, each with the time at which its use was noticed
  * @param restoredBackup the name of the last backup that a restore has loaded whole
  * @param seatings of the busy queues
- * @param upgradedAtMillis when the cluster left a format below 7, if it has had one
+ * @param endsTracedFromMillis when the cluster was last restored, or left a format below 7. A job
+ *     that ended earlier may have left no trace
  */
 public record ClusterMap(
     long clusterId,
@@ -48,7 +49,7 @@ public record ClusterMap(
     @Extension(value = 4001, advisory = true) @Nullable Long lettersMarkedFromMillis,
     @Extension(value = 4800, advisory = true) @Nullable String restoredBackup,
     @Extension(value = 5450, advisory = true) @Nullable Map<String, Seating> seatings,
-    @Extension(value = 6320, advisory = true) @Nullable Long upgradedAtMillis) {
+    @Extension(value = 6320, advisory = true) @Nullable Long endsTracedFromMillis) {
   public static final int CONTROL_GROUP = 0;
 
   /** The newest cluster format that this program reads, at which it founds a cluster. */
@@ -97,7 +98,7 @@ public record ClusterMap(
         lettersMarkedFromMillis,
         restoredBackup,
         seatings == null ? null : only(seatings, queues),
-        upgradedAtMillis);
+        endsTracedFromMillis);
   }
 
   static <K, V> Map<K, V> only(Map<K, V> all, Predicate<K> wanted) {

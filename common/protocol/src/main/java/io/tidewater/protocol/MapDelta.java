@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     from one
  * @param restoredBackup only in the step that sets it
  * @param seatings the {@link Seating#changesSince changes} of those that change
- * @param upgradedAtMillis only in the step that sets it
+ * @param endsTracedFromMillis only in the step that sets it
  */
 public record MapDelta(
     long clusterId,
@@ -45,7 +45,7 @@ public record MapDelta(
     @Extension(value = 4002, advisory = true) @Nullable Long lettersMarkedFromMillis,
     @Extension(value = 4801, advisory = true) @Nullable String restoredBackup,
     @Extension(value = 5451, advisory = true) @Nullable Map<String, Seating> seatings,
-    @Extension(value = 6321, advisory = true) @Nullable Long upgradedAtMillis) {
+    @Extension(value = 6321, advisory = true) @Nullable Long endsTracedFromMillis) {
   /** Applies the deltas in order, passing over any that is not the next step. */
   public static ClusterMap applyAll(ClusterMap map, List<MapDelta> deltas) {
     ClusterMap result = map;
@@ -82,7 +82,7 @@ public record MapDelta(
         lettersMarkedFromMillis != null ? lettersMarkedFromMillis : map.lettersMarkedFromMillis(),
         restoredBackup != null ? restoredBackup : map.restoredBackup(),
         seatingsAfter(map),
-        upgradedAtMillis != null ? upgradedAtMillis : map.upgradedAtMillis());
+        endsTracedFromMillis != null ? endsTracedFromMillis : map.endsTracedFromMillis());
   }
 
   public MapDelta with(Definitions.@Nullable Change others) {
@@ -111,7 +111,7 @@ public record MapDelta(
         lettersMarkedFromMillis,
         restoredBackup,
         seatings == null ? null : ClusterMap.only(seatings, queues),
-        upgradedAtMillis);
+        endsTracedFromMillis);
   }
 
   private List<ClusterMap.Member> membersAfter(ClusterMap map) {

@@ -49,7 +49,7 @@ final class Draft {
   private int formatVersion;
   private @Nullable Long lettersMarkedFromMillis;
   private @Nullable String restoredBackup;
-  private @Nullable Long upgradedAtMillis;
+  private @Nullable Long endsTracedFromMillis;
   private int lastGroupId;
   private long policyBytes;
 
@@ -315,8 +315,8 @@ final class Draft {
     reasons.add("the dead letters so far may lack marks");
   }
 
-  void recordUpgrade(long millis) {
-    upgradedAtMillis = millis;
+  void traceEndsFrom(long millis) {
+    endsTracedFromMillis = millis;
     reasons.add("the jobs that have ended so far may have left no trace");
   }
 
@@ -361,7 +361,7 @@ final class Draft {
         lettersMarkedFromMillis,
         restoredBackup,
         changedSeatings.isEmpty() ? null : new TreeMap<>(changedSeatings),
-        upgradedAtMillis);
+        endsTracedFromMillis);
   }
 
   private boolean ownsHashes(Shard group) {

@@ -27,7 +27,7 @@ final class FormatPlan {
     }
     if (draft.formatVersion() < formatMin) {
       if (draft.formatVersion() < FIRST_THAT_TRACES_ENDS) {
-        draft.recordUpgrade(clock.wallMillis());
+        draft.traceEndsFrom(clock.wallMillis());
       }
       // A release that needs the old format speaks another protocol, so none of its nodes voted.
       draft.setFormatVersion(formatMin);

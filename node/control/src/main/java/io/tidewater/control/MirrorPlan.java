@@ -295,9 +295,9 @@ final class MirrorPlan {
     if (markedFrom != null && !markedFrom.equals(draft.base().lettersMarkedFromMillis())) {
       draft.markLettersFrom(markedFrom);
     }
-    Long upgradedAt = source.upgradedAtMillis();
-    if (upgradedAt != null && !upgradedAt.equals(draft.base().upgradedAtMillis())) {
-      draft.recordUpgrade(upgradedAt);
+    Long tracedFrom = source.endsTracedFromMillis();
+    if (tracedFrom != null && !tracedFrom.equals(draft.base().endsTracedFromMillis())) {
+      draft.traceEndsFrom(tracedFrom);
     }
     return true;
   }

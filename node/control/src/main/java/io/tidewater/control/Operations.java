@@ -256,13 +256,14 @@ final class Operations {
             request.requestId(), request.name().queue(), after.limit(), draft);
   }
 
-  private static Refusal.@Nullable Rejected recordRestore(
+  private Refusal.@Nullable Rejected recordRestore(
       ControlRequest.RecordRestore request, Draft draft) {
     String problem = Limits.checkName("backup", request.backup());
     if (problem != null) {
       return new Refusal.Rejected(request.requestId(), "invalid", problem);
     }
     draft.recordRestore(request.backup());
+    draft.traceEndsFrom(clock.wallMillis());
     return null;
   }
 

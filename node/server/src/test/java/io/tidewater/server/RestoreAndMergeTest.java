@@ -321,6 +321,35 @@ class RestoreAndMergeTest {
   }
 
   @Test
+  void norOneFromBeforeARestoreUnlessItIsOfTheSameCluster() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode lost = start("lost");
+        DatedNode restored =
+            DatedNode.start(folder.resolve("new"), Sample.WRITTEN_AT.plusSeconds(1_200))) {
+      JobRequest job = JobRequest.of("t", "").queue("q").id("done");
+      Policy keeping = Policy.EMPTY.withKeepFinished(3_600_000L);
+      set(old, "q", "*", keeping);
+      for (DatedNode node : List.of(old, lost)) {
+        node.client().enqueue(job);
+        report(node.client(), "q", Outcome.Action.COMPLETE, 0);
+      }
+      set(lost, "q", "*", keeping);
+      while (!lost.client().admin().presentTopology().map().used().containsKey("q")) {
+        Thread.sleep(50);
+      }
+      restore(restored, backUp(lost), false);
+      lost.client().enqueue(job.id("since"));
+      report(lost.client(), "q", Outcome.Action.COMPLETE, 0);
+
+      restore(restored, backUp(old), true);
+      restore(restored, backUp(lost), true);
+
+      assertThat(restored.client().admin().lookUp("done")).isEmpty();
+      assertThat(restored.client().admin().lookUp("since")).isPresent();
+    }
+  }
+
+  @Test
   void aMergeBringsNoHoldThatTheDeletionOfItsQueueHasEnded() throws Exception {
     try (DatedNode old = start("old");
         DatedNode live = start("live")) {
