@@ -34,6 +34,24 @@ The alternatives were turned down from reading. None was built.
 
 **A backup did not become this walk.** A backup must restore into any shape and any later release, and a merge joins two histories. Snapshots keep ranges, numbers and the stored format. Nothing was deleted for it, so the feature only adds lines.
 
+## A batch across shards
+
+A part's shard may not forget an end until the standby has its count. The first design gave that wait up for a backup, a short disk or a long outage, and [a batch could then be stranded](bugs/promoted-batch-awaits-ended-part.md).
+Only the last of these designs was built.
+
+| Design | Against it |
+|---|---|
+| A shard that has dropped an end gives no snapshot until the final job's shard has caught up | Two shards that each have the other's parts wait for ever |
+| The standby's shards take their snapshots together after such a drop | It is a commit in two phases, through failovers and splits. While the disk stays short, ends are dropped all the time and no set of snapshots agrees |
+| The standby keeps the parts that have gone, and runs them again | A part may be a chain's step, which then forks, or a final job, which then needs its own parts |
+| Ends are packed into shared records, at a few bytes each | A split parts such a record from its parts' range, and the two halves reach the standby apart. A failure also needs a fresh look at its part's ID |
+| Each end stays in a record of its own, with no payload, if its part was enqueued before the final job's shard last gave a snapshot | Chosen. A later part is within the lag, so an outage keeps no more records than there were parts |
+
+The first guess at that bound was the batch's age, but a handle does not tell it once the final job has gone.
+
+The price is that a primary with a standby owes every end in a status, and writes a second record for a part with a payload. Statuses alone [gave parts 60% of the plain rate](batches.md#the-rate). The rate with a standby was not measured.
+A disk that is full of parts with next to no payload gains little room as they end, until the standby has caught up. Giving up the ends there would have brought the bug back.
+
 ## What the checks found
 
 | Found by | Bug |
@@ -76,6 +94,5 @@ An idle cluster sent 456 bytes a second when empty, 416 with 105,000 jobs and 41
 
 - **The full rate.** Nothing was run above a twentieth of it. One shard moves one page of at most 32 MB in a round trip and its transfer, and a page is encoded and encrypted in one piece on a thread that also serves clients. Whether that holds 75 MB/s a shard, and what it adds to enqueues, needs two real regions.
 - **A link that is too thin** gives no new snapshot until it has caught up, and a promotion then removes all that came since the last. A snapshot of only the records below some number would be sound while no successor, payload or tick lies beyond it.
-- **While a count waits for the standby,** its sender repeats it every 250 ms. That cost to batches was not measured.
-- A promoted batch [can await a part that has ended](bugs/promoted-batch-awaits-ended-part.md).
+- **A standby's shard that is silent for seven days** is forgotten, and its ends with it, so that a retired standby does not cost for ever. Nothing stops it from following again. By then its final jobs have passed the default timeout.
 - `tidewater chaos` has no standby, so real nodes under faults have had only the one short run above.

@@ -320,6 +320,17 @@ class BatchTest {
   }
 
   @Test
+  void aResentRenewalDoesNotHideThatAHoldHasLapsed() {
+    cluster.ask("", shard -> new ShardRequest.HoldEnds(1, shard, 0, 42, 100, false));
+    cluster.world.runFor(1_000);
+
+    for (int tries = 0; tries < 2; tries++) {
+      var held = cluster.ask("", shard -> new ShardRequest.HoldEnds(1, shard, 0, 42, HOUR, true));
+      assertThat(((ShardReply.EndsHeld) held).hasLapsed()).isTrue();
+    }
+  }
+
+  @Test
   void aBackupBeginsOnlyOnceEarlierCompletionsAreCounted() {
     boolean[] isCut = {true};
     cluster.world.network().tap((_, _, each) -> !(isCut[0] && each instanceof BatchMessage));

@@ -17,22 +17,23 @@ public sealed interface BatchMessage extends Message {
   /**
    * Parts of one batch that have ended alike.
    *
-   * @param parts ascending
+   * @param parts ascending; none to ask only whether standbys have the earlier counts
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Ends(BatchHandle batch, PartEnd end, long[] parts) {}
 
-  /**
-   * All of it was true at {@code asOfMillis}, by the clock of the shard {@code from}.
-   *
-   * @param isUrgent the answer is not to wait until standby clusters have the counts. It otherwise
-   *     does, or one could be promoted with neither the count nor the debt
-   */
+  /** All of it was true at {@code asOfMillis}, by the clock of the shard {@code from}. */
   @Tag(5620)
-  record Tell(int shard, int from, long id, long asOfMillis, List<Ends> ends, boolean isUrgent)
+  record Tell(int shard, int from, long id, long asOfMillis, List<Ends> ends)
       implements BatchMessage {}
 
-  /** The {@link Ends} at these places are in the log, or their batches no longer count. */
+  /**
+   * The {@link Ends} at these places are in the log, or their batches no longer count.
+   *
+   * @param keepBeforeMillis a standby cluster lacks the counts, and answers for the parts that were
+   *     enqueued before this time. Their debts must stay, or it could be promoted with neither. A
+   *     further answer comes as each standby catches up, and has 0 once all have
+   */
   @Tag(5621)
-  record Counted(int shard, long id, List<Integer> places) implements BatchMessage {}
+  record Counted(int shard, long id, List<Integer> places, long keepBeforeMillis) implements BatchMessage {}
 }

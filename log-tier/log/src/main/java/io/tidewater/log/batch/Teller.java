@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Sends parts' ends to their batches' shards, once, and reports which are confirmed. */
@@ -25,20 +25,18 @@ public final class Teller {
   /** An answer that comes later than this is taken as lost. It may have waited for a standby. */
   private static final long ANSWER_MILLIS_MAX = 10_000;
 
-  /** {@code counted} may run more than once. */
-  public record Item(Ends ends, Runnable counted) {}
+  /** {@code counted} gets each answer's {@link BatchMessage.Counted#keepBeforeMillis}. */
+  public record Item(Ends ends, LongConsumer counted) {}
 
   private record Sent(long atMillis, List<Item> items) {}
 
   private final int shard;
   private final Platform platform;
-  private final BooleanSupplier isUrgent;
   private final Supplier<Topology> topology;
   private final SequencedMap<Long, Sent> sent = new LinkedHashMap<>();
 
   public Teller(
-      int shard, Platform platform, Supplier<Topology> topology, BooleanSupplier isUrgent) {
-    this.isUrgent = isUrgent;
+      int shard, Platform platform, Supplier<Topology> topology) {
     this.shard = shard;
     this.platform = platform;
     this.topology = topology;
@@ -68,8 +66,7 @@ public final class Teller {
               shard,
               id,
               asOfMillis,
-              own.stream().map(Item::ends).toList(),
-              isUrgent.getAsBoolean());
+              own.stream().map(Item::ends).toList());
       ClusterMap.Shard listed = now.shard(to);
       for (int node : listed == null ? List.<Integer>of() : listed.replicas()) {
         platform.network().send(node, tell);
@@ -78,9 +75,9 @@ public final class Teller {
   }
 
   public void receive(BatchMessage.Counted answer) {
-    Sent message = sent.remove(answer.id());
+    Sent message = answer.keepBeforeMillis() == 0 ? sent.remove(answer.id()) : sent.get(answer.id());
     if (message != null) {
-      answer.places().forEach(place -> message.items.get(place).counted.run());
+      answer.places().forEach(place -> message.items.get(place).counted.accept(answer.keepBeforeMillis()));
     }
   }
 

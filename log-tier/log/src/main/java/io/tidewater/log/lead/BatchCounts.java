@@ -33,9 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,7 @@ final class BatchCounts {
   private final HashRange hashRange;
   private final Lookups lookups;
   private final BooleanSupplier isOnlyCopy;
-  private final Executor onceCopied;
+  private final Consumer<LongConsumer> untilCopied;
   private final Clock clock;
   private final Network network;
   private final ArrayDeque<Heard> waiting = new ArrayDeque<>();
@@ -74,10 +74,10 @@ final class BatchCounts {
       HashRange hashRange,
       Lookups lookups,
       BooleanSupplier isOnlyCopy,
-      Executor onceCopied,
+      Consumer<LongConsumer> untilCopied,
       Clock clock,
       Network network) {
-    this.onceCopied = onceCopied;
+    this.untilCopied = untilCopied;
     this.store = store;
     this.proposals = proposals;
     this.transitions = transitions;
@@ -129,7 +129,7 @@ final class BatchCounts {
       return;
     }
     Found found = find(batch, matches);
-    if (found == null || found.state.isReleased()) {
+    if (found == null || found.state.isReleased() || words.stream().allMatch(word -> word.ends.parts().length == 0)) {
       words.forEach(word -> counted.add(word.ends));
       return;
     }
@@ -170,13 +170,10 @@ final class BatchCounts {
     List<Integer> places =
         IntStream.range(0, ends.size()).filter(i -> counted.contains(ends.get(i))).boxed().toList();
     if (!places.isEmpty()) {
-      var answer = new BatchMessage.Counted(heard.message.from(), heard.message.id(), places);
       int node = heard.node;
-      if (heard.message.isUrgent()) {
-        network.send(node, answer);
-      } else {
-        onceCopied.execute(() -> network.send(node, answer));
-      }
+      int shard = heard.message.from();
+      long id = heard.message.id();
+      untilCopied.accept(keepBefore -> network.send(node, new BatchMessage.Counted(shard, id, places, keepBefore)));
     }
   }
 

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gathers the hot parts that one entry completes into one {@link EndsOwed}, so that their records
  * can go at once like any job's. That table is in memory, so past a bound the parts keep their
- * debts in their statuses instead, as those do that end otherwise.
+ * debts in their statuses instead, as those do that end otherwise. So do all while there is a
+ * standby, for which a debt may have to stay long, and go with its part's range in a split.
  */
 final class CompletedParts {
   /** About what each takes in memory. */
@@ -44,6 +45,7 @@ final class CompletedParts {
   int tryAdd(JobRef part) {
     if (bytes >= store.storage().fileBytesMax() / 32
         || notes.holdsEnds()
+        || notes.hasStandby()
         || !store.hot().contains(part.sequence())) {
       return 0;
     }

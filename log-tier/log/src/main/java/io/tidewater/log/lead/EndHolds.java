@@ -17,8 +17,6 @@ import java.util.List;
  * take.
  */
 final class EndHolds {
-  private static final long PATIENCE_MILLIS = 5_000;
-
   private final Proposals proposals;
   private final HashRange hashRange;
   private final Clock clock;
@@ -28,8 +26,6 @@ final class EndHolds {
 
   /** An export lacks the {@link Note.EndsOwed}, so a hold begins only once those are confirmed. */
   private final List<Runnable> beginning = new ArrayList<>();
-
-  private long waitingSinceMillis;
 
   EndHolds(Proposals proposals, HashRange hashRange, Clock clock) {
     this.proposals = proposals;
@@ -52,24 +48,19 @@ final class EndHolds {
     long below = earlier != null ? earlier.belowSequence() : proposals.nextSequence();
     if (millis == 0) {
       end(request.backup());
-    } else {
+    } else if (earlier != null || !request.renews()) {
+      // One that has lapsed stays so, or a resend of its renewal would hide that.
       proposals.note(new EndsHeld(request.backup(), below, clock.wallMillis() + millis));
     }
     var reply =
         new ShardReply.EndsHeld(
             call.id(), hashRange.served().last(), request.renews() && earlier == null, below);
     Runnable answer = () -> proposals.afterCommit(() -> call.reply(reply));
-    if (request.renews() || isClosed || !proposals.owesCompletions()) {
+    if (request.renews() || millis == 0 || isClosed || !proposals.owesCompletions()) {
       answer.run();
     } else {
-      waitingSinceMillis = beginning.isEmpty() ? clock.monotonicMillis() : waitingSinceMillis;
       beginning.add(answer);
     }
-  }
-
-  /** Whether a backup has waited longer to begin than a standby that keeps up would make it. */
-  boolean isKeptWaiting() {
-    return !beginning.isEmpty() && clock.monotonicMillis() - waitingSinceMillis > PATIENCE_MILLIS;
   }
 
   /** Whether a confirmed debt must stay, in which case it is {@link #released} later. */

@@ -21,13 +21,15 @@ final class NotedDebts {
 
   private final ShardStore store;
   private final Proposals proposals;
+  private final PartDebts debts;
   private final Teller teller;
   private final Map<Long, Told> told = new HashMap<>();
   private long roundAtMillis = Long.MIN_VALUE;
 
-  NotedDebts(ShardStore store, Proposals proposals, Teller teller) {
+  NotedDebts(ShardStore store, Proposals proposals, PartDebts debts, Teller teller) {
     this.store = store;
     this.proposals = proposals;
+    this.debts = debts;
     this.teller = teller;
   }
 
@@ -67,10 +69,15 @@ final class NotedDebts {
         rows.stream().flatMapToLong(each -> LongStream.of(each.left.get(batch))).sorted().toArray();
     return new Teller.Item(
         new BatchMessage.Ends(batch, PartEnd.COMPLETED, parts),
-        () -> {
+        keepBeforeMillis -> {
           for (Told each : rows) {
-            if (each.left.remove(batch) != null && each.left.isEmpty()) {
-              proposals.forget(each.row);
+            long[] own = each.left.get(batch);
+            // A row is from before this shard's first pull, and the batch's may have had its own.
+            if (own != null && (keepBeforeMillis == 0 || debts.tryTakeOver(new EndsOwed.Parts(batch, own)))) {
+              each.left.remove(batch);
+              if (each.left.isEmpty()) {
+                proposals.forget(each.row);
+              }
             }
           }
         });

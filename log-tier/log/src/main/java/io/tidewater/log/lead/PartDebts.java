@@ -2,15 +2,19 @@ package io.tidewater.log.lead;
 
 import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.batch.Teller;
+import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.SequenceBits;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
+import io.tidewater.log.store.entry.Note.EndsOwed;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.Beginnings;
 import io.tidewater.protocol.batch.PartEnd;
@@ -23,18 +27,37 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells batches of the ends that their parts' statuses owe. Such a part's record stays until the
  * batch has confirmed it. So a debt goes wherever a job would, and memory has only a bit for it.
+ * One that a standby cluster still needs stays longer, but without its payload.
  */
 final class PartDebts {
   private static final int DEBTS_PER_ROUND = 4_096;
 
+  /** Between two questions about the debts that stay for a standby, unless the last freed some. */
+  private static final long ASK_MILLIS = 2_000;
+
+  /** To drop no more than this is not worth a new record. */
+  private static final int KEPT_PAYLOAD_BYTES_MAX = 128;
+
+  /** Why debts are read. */
+  private enum Purpose {
+    TELL,
+    TELL_AGAIN,
+    /** No end is told, as an old death would count anew against a redriven final job. */
+    ASK_IF_COPIED
+  }
+
   /** One record's debt, as it was read. */
-  private record Debt(long sequence, PartEnd owed, int part, long beganAt) {}
+  private record Debt(long sequence, PartEnd owed, int part, long beganAt, long originMillis, boolean isBulky) {}
+
+  /** See {@link BatchMessage.Counted}. */
+  private record Counted(Debt debt, @Nullable BatchHandle batch, long keepBeforeMillis) {}
 
   private record Subject(BatchHandle batch, PartEnd end) {}
 
@@ -53,12 +76,16 @@ final class PartDebts {
   /** These go one round at a time, so that those of a silent shard do not hold up new ones. */
   private final SequenceBits unanswered = new SequenceBits();
 
+  /** These are counted, but a standby lacks the count. */
+  private final SequenceBits uncopied = new SequenceBits();
+
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
-  private final List<Debt> counted = new ArrayList<>();
+  private final List<Counted> counted = new ArrayList<>();
   private long listedBelow;
   private long lastAsOfMillis;
   private long roundAtMillis = Long.MIN_VALUE;
   private long resendAtMillis = Long.MIN_VALUE;
+  private long askAtMillis = Long.MIN_VALUE;
   private boolean reading;
 
   PartDebts(
@@ -103,25 +130,27 @@ final class PartDebts {
       clear(List.copyOf(counted));
       counted.clear();
     }
-    if (reading || (proposals.newDebts.isEmpty() && unanswered.isEmpty())) {
+    if (reading || (proposals.newDebts.isEmpty() && unanswered.isEmpty() && uncopied.isEmpty())) {
       return;
     }
     long now = store.nowMillis();
-    if (!unanswered.isEmpty()
-        && now >= resendAtMillis
-        && (now < roundAtMillis || proposals.newDebts.isEmpty())) {
+    boolean isFree = now < roundAtMillis || proposals.newDebts.isEmpty();
+    if (!unanswered.isEmpty() && now >= resendAtMillis && isFree) {
       resendAtMillis = now + Teller.RESEND_MILLIS;
-      read(unanswered.nextInTurn(DEBTS_PER_ROUND), /* isResend= */ true);
+      read(unanswered.nextInTurn(DEBTS_PER_ROUND), Purpose.TELL_AGAIN);
+    } else if (!uncopied.isEmpty() && now >= askAtMillis && isFree) {
+      askAtMillis = now + ASK_MILLIS;
+      read(uncopied.nextInTurn(DEBTS_PER_ROUND), Purpose.ASK_IF_COPIED);
     } else if (!proposals.newDebts.isEmpty() && now >= roundAtMillis) {
       roundAtMillis = now + Teller.ROUND_MILLIS;
-      read(proposals.newDebts.take(DEBTS_PER_ROUND), /* isResend= */ false);
+      read(proposals.newDebts.take(DEBTS_PER_ROUND), Purpose.TELL);
     }
   }
 
   /** Only a part's record has its ID, which names its batch. */
-  private void read(long[] sequences, boolean isResend) {
+  private void read(long[] sequences, Purpose purpose) {
     reading = true;
-    LongStream.of(sequences).forEach(unanswered::remove);
+    LongStream.of(sequences).forEach(this::stopWaitingFor);
     reads.find(
         sequences,
         found -> {
@@ -129,7 +158,7 @@ final class PartDebts {
           long bytes = 0;
           for (long sequence : sequences) {
             JobRef job = found.get(sequence);
-            if (job == null || job.facts().owed() == null) {
+            if (job == null || job.facts().owed() == null || (purpose == Purpose.ASK_IF_COPIED && proposals.newDebts.contains(sequence))) {
               continue;
             }
             if (!hashRange.serves(job.hash())) {
@@ -139,15 +168,28 @@ final class PartDebts {
               owing.add(job);
               bytes += job.length();
             } else {
-              (isResend ? unanswered : proposals.newDebts).add(sequence);
+              waitingTo(purpose).add(sequence);
             }
           }
-          reads.load(owing, loaded -> findNamesakes(owing, loaded, isResend));
+          reads.load(owing, loaded -> findNamesakes(owing, loaded, purpose));
         });
   }
 
+  private SequenceBits waitingTo(Purpose purpose) {
+    return switch (purpose) {
+      case TELL -> proposals.newDebts;
+      case TELL_AGAIN -> unanswered;
+      case ASK_IF_COPIED -> uncopied;
+    };
+  }
+
+  private void stopWaitingFor(long sequence) {
+    unanswered.remove(sequence);
+    uncopied.remove(sequence);
+  }
+
   /** A part that did not complete may have been redriven or enqueued again, and be pending. */
-  private void findNamesakes(List<JobRef> owing, Map<Long, Job> loaded, boolean isResend) {
+  private void findNamesakes(List<JobRef> owing, Map<Long, Job> loaded, Purpose purpose) {
     List<ScopedId> failed = new ArrayList<>();
     for (JobRef part : owing) {
       Job record = loaded.get(part.sequence());
@@ -162,13 +204,13 @@ final class PartDebts {
           reading = false;
           Map<Subject, List<Debt>> bySubject = sort(owing, loaded, matches);
           if (failed.isEmpty()) {
-            tell(bySubject, 0, isResend);
+            tell(bySubject, 0, purpose);
           } else {
             // No two such rounds have one time, since that is what orders them.
             long asOfMillis = Math.max(lastAsOfMillis + 1, clock.wallMillis());
             lastAsOfMillis = asOfMillis;
             // Unlike a completion, what they say may have changed under a later leader.
-            proposals.afterCommit(() -> tell(bySubject, asOfMillis, isResend));
+            proposals.afterCommit(() -> tell(bySubject, asOfMillis, purpose));
           }
         });
   }
@@ -192,14 +234,18 @@ final class PartDebts {
       PartEnd end =
           record == null || owed == PartEnd.COMPLETED ? owed : endOfFailed(owed, record, matches);
       var debt =
-          new Debt(
-              part.sequence(),
-              owed,
-              id == null ? 0 : id.part(),
-              record == null ? part.sequence() : Beginnings.numberOf(record, part.sequence()));
+          record == null
+              ? new Debt(part.sequence(), owed, 0, part.sequence(), 0, false)
+              : new Debt(
+                  part.sequence(),
+                  owed,
+                  id == null ? 0 : id.part(),
+                  Beginnings.numberOf(record, part.sequence()),
+                  record.originMillis(),
+                  record.payload().length > KEPT_PAYLOAD_BYTES_MAX || !record.headers().isEmpty());
       if (id == null || end == null) {
         // There is nobody to tell, or nothing.
-        counted.add(debt);
+        counted.add(new Counted(debt, null, 0));
       } else {
         bySubject.computeIfAbsent(new Subject(id.batch(), end), _ -> new ArrayList<>()).add(debt);
       }
@@ -216,39 +262,89 @@ final class PartDebts {
     return owed == PartEnd.PENDING ? null : owed;
   }
 
-  private void tell(Map<Subject, List<Debt>> bySubject, long asOfMillis, boolean isResend) {
+  private void tell(Map<Subject, List<Debt>> bySubject, long asOfMillis, Purpose purpose) {
     rounds.add(new Round(store.nowMillis(), bySubject));
     List<Teller.Item> items = new ArrayList<>();
     bySubject.forEach((subject, debts) -> {
-      long[] parts = debts.stream().mapToLong(Debt::part).sorted().toArray();
-      Runnable confirmed =
-          () -> {
-            if (bySubject.remove(subject) != null) {
-              counted.addAll(debts);
-              resendAtMillis = isResend ? Long.MIN_VALUE : resendAtMillis;
+      boolean asks = purpose == Purpose.ASK_IF_COPIED;
+      long[] parts = asks ? new long[0] : debts.stream().mapToLong(Debt::part).sorted().toArray();
+      LongConsumer confirmed =
+          keepBeforeMillis -> {
+            if (bySubject.remove(subject) != null && purpose == Purpose.TELL_AGAIN) {
+              resendAtMillis = Long.MIN_VALUE;
             }
+            if (asks && debts.stream().anyMatch(debt -> debt.originMillis >= keepBeforeMillis)) {
+              askAtMillis = Long.MIN_VALUE;
+            }
+            debts.forEach(debt -> counted.add(new Counted(debt, subject.batch, keepBeforeMillis)));
           };
-      items.add(
-          new Teller.Item(new BatchMessage.Ends(subject.batch, subject.end, parts), confirmed));
+      var ends = new BatchMessage.Ends(subject.batch, asks ? PartEnd.COMPLETED : subject.end, parts);
+      items.add(new Teller.Item(ends, confirmed));
     });
     items.sort(Comparator.comparing(item -> item.ends().end() != PartEnd.PENDING));
     teller.tell(items, asOfMillis);
   }
 
-  private void clear(List<Debt> debts) {
+  private void clear(List<Counted> answers) {
     reads.find(
-        debts.stream().mapToLong(Debt::sequence).toArray(),
+        answers.stream().mapToLong(each -> each.debt.sequence).distinct().toArray(),
         found -> {
-          for (Debt debt : debts) {
+          for (Counted answer : answers) {
+            Debt debt = answer.debt;
             JobRef part = proposals.current(found.get(debt.sequence));
             // Once the range is given away, its last copy may be under way.
-            if (part != null && part.facts().owed() == debt.owed && hashRange.serves(part.hash())) {
-              unanswered.remove(debt.sequence);
-              if (!holds.keeps(debt.sequence, debt.beganAt)) {
-                transitions.clearDebt(part);
-              }
+            if (part == null || part.facts().owed() != debt.owed || !hashRange.serves(part.hash())) {
+              continue;
+            }
+            stopWaitingFor(debt.sequence);
+            if (holds.keeps(debt.sequence, debt.beganAt)) {
+              continue;
+            }
+            if (answer.batch == null || debt.originMillis >= answer.keepBeforeMillis) {
+              transitions.clearDebt(part);
+            } else if (!tryDropPayload(part, answer.batch, debt)) {
+              uncopied.add(debt.sequence);
             }
           }
         });
+  }
+
+  /** Replaces a part that has gone by a record with only its ID and its debt. */
+  private boolean tryDropPayload(JobRef part, BatchHandle batch, Debt debt) {
+    if (!debt.isBulky || !(part.state() instanceof Owing)) {
+      return false;
+    }
+    String id = PartId.of(batch.toString(), debt.part);
+    long at = debt.originMillis;
+    Job bare = new Job(id, part.name().queue(), part.name().type(), at, at, Map.of(), new byte[0]);
+    if (!canAdd(bare)) {
+      return false;
+    }
+    // This comes first, as the two may fall into different entries.
+    add(bare, debt.owed);
+    transitions.discard(part);
+    return true;
+  }
+
+  /** Gives each of these completed parts a record with its debt, or none of them. */
+  boolean tryTakeOver(EndsOwed.Parts completed) {
+    List<Job> parts = completed.asJobs();
+    if (!parts.stream().allMatch(this::canAdd)) {
+      return false;
+    }
+    parts.forEach(part -> add(part, PartEnd.COMPLETED));
+    return true;
+  }
+
+  /** Of the records that are not yet applied, only the latest with an ID is found by that. */
+  private boolean canAdd(Job bare) {
+    return hashRange.serves(JobKey.hashOf(bare.id()))
+        && proposals.addedWithId(bare.queue(), bare.id()) == null;
+  }
+
+  private void add(Job bare, PartEnd owed) {
+    proposals.beginChange();
+    proposals.addToChange(bare, new Owing());
+    proposals.setFacts(transitions.finalJobs().added(bare), BatchFacts.NONE.owing(owed));
   }
 }

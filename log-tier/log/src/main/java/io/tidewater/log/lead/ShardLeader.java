@@ -82,6 +82,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -355,9 +356,9 @@ public final class ShardLeader implements Issuer.Host {
     followUps =
         new FollowUps(store, proposals, transitions, hashRange, this::relay, admission, clock);
     endHolds = new EndHolds(proposals, hashRange, clock);
-    teller = new Teller(shard, platform, this::topology, this::mustClearDebts);
+    teller = new Teller(shard, platform, this::topology);
     partDebts = new PartDebts(store, proposals, transitions, hashRange, endHolds, teller, clock);
-    notedDebts = new NotedDebts(store, proposals, teller);
+    notedDebts = new NotedDebts(store, proposals, partDebts, teller);
     batchCounts =
         new BatchCounts(
             store,
@@ -366,7 +367,7 @@ public final class ShardLeader implements Issuer.Host {
             hashRange,
             lookups,
             this::isOnlyCopy,
-            this::onceCopied,
+            this::untilCopied,
             clock,
             platform.network());
     withheld = new Withheld(store);
@@ -783,13 +784,8 @@ public final class ShardLeader implements Issuer.Host {
     return new Refusal.Redirect(requestId, group.leader(), topology().map().version());
   }
 
-  /** Debts that wait for a standby must not take the last of the disk, nor hold up a backup. */
-  private boolean mustClearDebts() {
-    return store.storage().space().isShort() || endHolds.isKeptWaiting();
-  }
-
-  private void onceCopied(Runnable action) {
-    standbys.onceCopied(action);
+  private void untilCopied(LongConsumer action) {
+    standbys.untilCopied(action);
   }
 
   private Policies policies() {

@@ -10,6 +10,7 @@ import io.tidewater.log.store.entry.Mirrored;
 import io.tidewater.log.store.entry.Note.Standby;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Closure;
+import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
@@ -19,13 +20,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the standby clusters that copy this shard. No enqueue ever waits for one. */
 final class Standbys {
-  /** A standby that is silent for so long costs the shard nothing more. */
-  private static final long SILENCE_MILLIS_MAX = 600_000;
+  /**
+   * A standby that is silent for so long costs the shard nothing more. The final jobs that it has
+   * would be dead letters by then, unless they were given a longer timeout.
+   */
+  private static final long SILENCE_MILLIS_MAX = Awaits.TIMEOUT_MILLIS_DEFAULT;
+
+  /** Far more than the cluster's time differs between two nodes. */
+  private static final long SKEW_MILLIS = 5_000;
 
   private static final int RECORDS_PER_PAGE_MAX = 32_768;
   private static final int DELTA_BYTES_MAX = 1 << 20;
@@ -33,7 +41,15 @@ final class Standbys {
   /** Whatever is dropped beyond this is asked for again. */
   private static final int WAITING_MAX = 4_096;
 
-  private record Waiting(long index, Runnable action) {}
+  private record Waiting(long index, LongConsumer action) {}
+
+  /** What this leader has heard from one standby. */
+  private static final class Progress {
+    /** That of its latest snapshot. */
+    long savedIndex;
+
+    final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  }
 
   private final Group group;
   private final ShardStore store;
@@ -43,10 +59,7 @@ final class Standbys {
   private final Supplier<Policies> policies;
   private final Clock clock;
 
-  /** By standby, the index of its latest snapshot. */
-  private final Map<Long, Long> savedIndexes = new HashMap<>();
-
-  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final Map<Long, Progress> byStandby = new HashMap<>();
   private long appliedIndex;
   private long meanRecordBytes = 1_024;
 
@@ -100,7 +113,7 @@ final class Standbys {
     }
     long spare = proposals.skipSequence();
     // The commit also shows that no later leader has confirmed anything before the request came.
-    proposals.afterCommit(() -> read(call, ask, spare, isLast));
+    proposals.afterCommit(() -> read(call, request.standby(), ask, spare, isLast));
   }
 
   private @Nullable String objectionTo(ShardRequest.Pull request, Ask ask, Mirrored.Source own) {
@@ -133,22 +146,37 @@ final class Standbys {
   }
 
   private void follow(long standby, long savedIndex) {
-    long now = clock.wallMillis();
-    if (proposals.notes().standbyUntilMillis(standby) < now + SILENCE_MILLIS_MAX * 9 / 10) {
-      proposals.note(new Standby(standby, now + SILENCE_MILLIS_MAX));
+    renew(standby, proposals.notes().standby(standby).snapshotAtMillis());
+    Progress progress = progressOf(standby);
+    progress.savedIndex = savedIndex;
+    while (!progress.waiting.isEmpty() && progress.waiting.element().index <= savedIndex) {
+      Waiting next = progress.waiting.remove();
+      next.action.accept(keepBeforeMillis(next.index));
     }
-    savedIndexes.put(standby, savedIndex);
-    release();
   }
 
-  private void read(Call call, Ask ask, long spare, boolean isLast) {
+  private void renew(long standby, long snapshotAtMillis) {
+    proposals.note(new Standby(standby, clock.wallMillis() + SILENCE_MILLIS_MAX, snapshotAtMillis));
+  }
+
+  private Progress progressOf(long standby) {
+    return byStandby.computeIfAbsent(standby, _ -> new Progress());
+  }
+
+  private void read(Call call, long standby, Ask ask, long spare, boolean isLast) {
     int recordsMax = Math.clamp(2L * ask.recordBytes() / meanRecordBytes, 16, RECORDS_PER_PAGE_MAX);
     var moment = new Moment(MapInForce.loggedIn(store.range()), isLast);
-    new PageReader(store, () -> appliedIndex, ask, spare, recordsMax, moment)
+    Supplier<Moment> takeMoment =
+        () -> {
+          renew(standby, Math.max(clock.wallMillis(), proposals.notes().standby(standby).snapshotAtMillis()));
+          return moment;
+        };
+    new PageReader(store, () -> appliedIndex, ask, spare, recordsMax, takeMoment)
         .read(
             (records, page) -> {
               measure(records);
-              call.reply(new ShardReply.Pulled(call.id(), records, page));
+              // A later leader must know of the snapshot.
+              proposals.afterCommit(() -> call.reply(new ShardReply.Pulled(call.id(), records, page)));
             },
             call::redirect);
   }
@@ -159,30 +187,45 @@ final class Standbys {
     }
   }
 
-  /** Runs the action once every standby has what is applied now, or else perhaps never. */
-  void onceCopied(Runnable action) {
-    waiting.add(new Waiting(appliedIndex, action));
-    if (waiting.size() > WAITING_MAX) {
-      waiting.remove();
+  /**
+   * Gives the action the {@link #keepBeforeMillis} for what is applied now: at once, and perhaps
+   * again as each standby gets that.
+   */
+  void untilCopied(LongConsumer action) {
+    for (Standby standby : proposals.notes().standbys()) {
+      if (lacks(standby, appliedIndex)) {
+        ArrayDeque<Waiting> waiting = progressOf(standby.cluster()).waiting;
+        waiting.add(new Waiting(appliedIndex, action));
+        if (waiting.size() > WAITING_MAX) {
+          waiting.remove();
+        }
+      }
     }
-    release();
+    action.accept(keepBeforeMillis(appliedIndex));
   }
 
-  private void release() {
-    long savedIndex = Long.MAX_VALUE;
-    for (Standby standby : proposals.notes().standbys()) {
-      savedIndex = Math.min(savedIndex, savedIndexes.getOrDefault(standby.cluster(), 0L));
-    }
-    while (!waiting.isEmpty() && waiting.element().index <= savedIndex) {
-      waiting.remove().action.run();
-    }
+  /**
+   * To each standby that lacks the entry, a job that was enqueued from this time on is within the
+   * lag. 0 if there is no such standby.
+   */
+  private long keepBeforeMillis(long index) {
+    return proposals.notes().standbys().stream()
+        .filter(standby -> lacks(standby, index))
+        .mapToLong(standby -> standby.snapshotAtMillis() + SKEW_MILLIS)
+        .max()
+        .orElse(0);
+  }
+
+  /** One with no snapshot cannot be promoted, and its first will have the entry. */
+  private boolean lacks(Standby standby, long index) {
+    return standby.snapshotAtMillis() > 0 && progressOf(standby.cluster()).savedIndex < index;
   }
 
   void tick() {
     for (Standby standby : proposals.notes().standbys()) {
       if (standby.untilMillis() <= clock.wallMillis()) {
         proposals.note(Standby.none(standby.cluster()));
-        savedIndexes.remove(standby.cluster());
+        byStandby.remove(standby.cluster());
       }
     }
   }

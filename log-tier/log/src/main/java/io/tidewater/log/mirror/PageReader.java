@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -57,22 +58,26 @@ public final class PageReader {
   private final Cursor at;
   private final long spare;
   private final int recordsMax;
-  private final Moment moment;
+  private final Supplier<Moment> takeMoment;
 
-  /** The cursor must be of this store's log. */
+  /**
+   * The cursor must be of this store's log.
+   *
+   * @param takeMoment is called at the very moment of a snapshot, if the page may complete one
+   */
   public PageReader(
       ShardStore store,
       LongSupplier appliedIndex,
       Ask ask,
       long spare,
       int recordsMax,
-      Moment moment) {
+      Supplier<Moment> takeMoment) {
     this.store = store;
     this.appliedIndex = appliedIndex;
     this.ask = ask;
     this.spare = spare;
     this.recordsMax = recordsMax;
-    this.moment = moment;
+    this.takeMoment = takeMoment;
     sequences = new Sequences(store);
     reads = new StoreReads(store);
     // A standby that has no record can have missed no change.
@@ -182,6 +187,7 @@ public final class PageReader {
     private long finishedBelow = at.finishedBelow();
     private Cursor afterDelta = at;
     private @Nullable Delta delta;
+    private @Nullable Moment moment;
 
     Draft(Plan plan, Map<Long, JobRef> found) {
       addedBelow = plan.addedBelow;
@@ -236,6 +242,7 @@ public final class PageReader {
                   ? new Delta.Stretch(from, below, Bitmaps.toBytes(sequences.bitmap(from, below)))
                   : null,
               isWhole ? tables() : null);
+      moment = isWhole ? takeMoment.get() : null;
     }
 
     private Delta.Tables tables() {
@@ -302,7 +309,7 @@ public final class PageReader {
               finished,
               delta == null ? null : Delta.CODEC.encode(delta),
               spare,
-              delta == null || delta.tables() == null ? null : moment);
+              delta == null ? null : moment);
       done.accept(records, MirrorPage.CODEC.encode(page));
     }
   }

@@ -20,7 +20,7 @@ public final class SequenceBits {
     return had;
   }
 
-  boolean contains(long sequence) {
+  public boolean contains(long sequence) {
     return bits.contains(sequence);
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** One life of a real node, with its client of the other region. */
 final class RegionNode implements Program {
@@ -30,7 +31,7 @@ final class RegionNode implements Program {
   private final Platform platform;
   private final Node node;
   private final List<ClientCore> clients = new ArrayList<>();
-  private boolean withholdsPages;
+  private Predicate<Message> isIgnored = _ -> false;
   private long pulledBytes;
 
   RegionNode(World world, Platform platform, NodeSettings settings) throws IOException {
@@ -50,7 +51,12 @@ final class RegionNode implements Program {
 
   /** So that one of the standby's shards falls behind the others. */
   void withholdPagesOfFirstShard() {
-    withholdsPages = true;
+    ignore(message -> message instanceof ShardRequest.Pull pull && pull.firstHash() == 0);
+  }
+
+  /** In place of those that it ignored before. */
+  void ignore(Predicate<Message> messages) {
+    isIgnored = messages;
   }
 
   private PrimaryClient.Session open(List<String> servers) {
@@ -102,12 +108,14 @@ final class RegionNode implements Program {
 
   @Override
   public void receive(int from, Message message) {
-    node.receive(from, message);
+    if (!isIgnored.test(message)) {
+      node.receive(from, message);
+    }
   }
 
   @Override
   public void receive(Link client, Message message) {
-    if (!(withholdsPages && message instanceof ShardRequest.Pull pull && pull.firstHash() == 0)) {
+    if (!isIgnored.test(message)) {
       node.receive(client, message);
     }
   }

@@ -16,7 +16,10 @@ import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.batch.Awaits;
+import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartId;
+import io.tidewater.log.batch.BatchMessage;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.mirror.MirrorStatus;
 import io.tidewater.server.node.Node;
@@ -34,7 +37,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the seeded runs of two regions do not reach. */
 class StandbyTest {
@@ -136,7 +138,6 @@ class StandbyTest {
   }
 
   @Test
-  @ExpectedToFail(value = "promoted-batch-awaits-ended-part", withExceptions = AssertionError.class)
   void aBatchEndsThoughABackupBeganWhileItsShardWasBehind() {
     checkBatchesEnd(/* isBackedUp= */ true);
   }
@@ -144,19 +145,7 @@ class StandbyTest {
   private void checkBatchesEnd(boolean isBackedUp) {
     Region standby = standbyWith(24 << 20);
     var ledger = new Ledger();
-    List<Name> finals =
-        IntStream.range(0, 20).mapToObj(batch -> new Name(Kind.FINAL, batch, 0)).toList();
-    for (Name last : finals) {
-      primary.enqueue(Jobs.of(last, 0, 0).waiting(Awaits.of(1), null));
-      JobView view =
-          primary.call(core -> core.lookUp(Jobs.QUEUE, Jobs.idOf(last))).join().orElseThrow();
-      String batch =
-          Objects.requireNonNull(view.job().batch())
-              .handle(Jobs.QUEUE, view.key().hash())
-              .toString();
-      primary.enqueue(
-          Jobs.of(new Name(Kind.PART, last.group(), 0), 0, 0).withId(PartId.of(batch, 0)));
-    }
+    List<Name> finals = saveBatches(20, 1, 0);
     awaitCopy(standby);
 
     primary.nodes().forEach(host -> host.program().withholdPagesOfFirstShard());
@@ -173,6 +162,182 @@ class StandbyTest {
 
     await(() -> unfinishedIn(standby) == 0, standby);
     assertThat(ledger.standbyRuns()).containsAnyElementsOf(finals);
+  }
+
+  private List<Name> saveBatches(int count, int parts, int partBytes) {
+    List<Name> finals =
+        IntStream.range(0, count).mapToObj(batch -> new Name(Kind.FINAL, batch, 0)).toList();
+    finals.forEach(last -> saveParts(last, open(last, parts), partBytes));
+    return finals;
+  }
+
+  private BatchHandle open(Name last, int parts) {
+    primary.enqueue(Jobs.of(last, 0, 0).waiting(Awaits.of(parts), null));
+    JobView view = lookUp(last);
+    return Objects.requireNonNull(view.job().batch()).handle(Jobs.QUEUE, view.key().hash());
+  }
+
+  private JobView lookUp(Name name) {
+    return primary.call(core -> core.lookUp(Jobs.QUEUE, Jobs.idOf(name))).join().orElseThrow();
+  }
+
+  private void saveParts(Name last, BatchHandle batch, int bytes) {
+    for (int part = 0; part < batch.parts(); part++) {
+      var job = Jobs.of(new Name(Kind.PART, last.group(), part), 0, bytes);
+      assertThat(primary.enqueue(job.withId(PartId.of(batch.toString(), part)))).isEqualTo("SAVED");
+    }
+  }
+
+  private void drain(Region standby) {
+    var _ = new Workers(world, primary.clients().program(), new Ledger(), /* isAtStandby= */ false);
+    await(() -> unfinishedIn(primary) == 0, standby);
+  }
+
+  /** All but the standby's first shard catch up, and the primary is then lost. */
+  private void checkAllEndThoughFirstShardIsBehind(Region standby) {
+    primary.nodes().forEach(host -> host.program().withholdPagesOfFirstShard());
+    world.network().heal();
+    await(() -> standby.map().shards().size() == primary.map().shards().size(), standby);
+    world.runFor(5_000);
+    primary.nodes().forEach(Host::powerLoss);
+    checkAllEndOncePromoted(standby);
+  }
+
+  private void checkAllEndOncePromoted(Region standby) {
+    standby.promote();
+    await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
+    var ledger = new Ledger();
+    var _ = new Workers(world, standby.clients().program(), ledger, /* isAtStandby= */ true);
+
+    await(() -> unfinishedIn(standby) == 0, standby);
+    assertThat(ledger.standbyRuns()).anyMatch(name -> name.kind() == Kind.FINAL);
+    assertThat(standby.stats().dead()).isZero();
+  }
+
+  /** Records of any kind, of which a drained cluster has only its debts. */
+  private long recordsInPrimary() {
+    var export = new Sweep(Operation.EXPORT, Selections.all(), false);
+    long count = 0;
+    for (String cursor = ""; cursor != null; ) {
+      String from = cursor;
+      JobPage page = primary.call(core -> core.sweep(export, 1_000, from)).join();
+      count += page.jobs().size();
+      cursor = page.cursor();
+    }
+    return count;
+  }
+
+  @Test
+  void partsThatFilledThePrimaryFreeItsDiskAndStillCountAtTheStandby() {
+    Region standby = standbyWith(64 << 20);
+    saveBatches(20, 20, 20_000);
+    awaitCopy(standby);
+    world.network().partition(primary.ids(), standby.ids());
+    long roomBeside = fillPrimary();
+    assertThat(roomBeside).isLessThan(600);
+
+    drain(standby);
+    primary.clients().powerLoss();
+    primary.clients().start();
+    world.runFor(5_000);
+
+    assertThat(fillPrimary()).isGreaterThan(roomBeside + 300);
+    purge();
+    checkAllEndThoughFirstShardIsBehind(standby);
+  }
+
+  /** Returns how many jobs of 20 KB it took. */
+  private long fillPrimary() {
+    long count = 0;
+    while (primary.enqueue(Jobs.of(new Name(Kind.PLAIN, 0, ++serial), 0, 20_000)).equals("SAVED")) {
+      count++;
+    }
+    return count;
+  }
+
+  @Test
+  void aBatchEndsThoughItsPartsShardSplitAfterTheirEnds() {
+    Region standby = standbyWith(24 << 20);
+    saveBatches(40, 5, 0);
+    awaitCopy(standby);
+    world.network().partition(primary.ids(), standby.ids());
+    drain(standby);
+
+    primary.addNode();
+    world.network().partition(primary.ids(), standby.ids());
+    await(() -> primary.map().shards().size() == 8, standby);
+
+    checkAllEndThoughFirstShardIsBehind(standby);
+  }
+
+  @Test
+  void onlyEndsFromBeforeAnOutageStayAndOnlyUntilTheStandbyHasThem() {
+    Region standby = standbyWith(24 << 20);
+    saveBatches(10, 3, 1_000);
+    awaitCopy(standby);
+    world.network().partition(primary.ids(), standby.ids());
+    world.runFor(6_000);
+    var late = new Name(Kind.FINAL, 10, 0);
+    saveParts(late, open(late, 50), 0);
+
+    drain(standby);
+    world.runFor(15_000);
+    assertThat(recordsInPrimary()).isEqualTo(30);
+
+    world.network().heal();
+    await(() -> recordsInPrimary() == 0, standby);
+  }
+
+  @Test
+  void anEndThatStaysForTheStandbyIsNotCountedAgainAfterARedrive() {
+    Region standby = standbyWith(24 << 20);
+    var last = new Name(Kind.FINAL, 0, 0);
+    BatchHandle batch = open(last, 1);
+    saveParts(last, batch, 0);
+    awaitCopy(standby);
+    world.network().partition(primary.ids(), standby.ids());
+    primary.call(core -> core.cancel(Jobs.QUEUE, PartId.of(batch.toString(), 0))).join();
+    await(() -> lookUp(last).state() == JobView.State.DEAD, standby);
+
+    var redrive = new Sweep(Operation.REDRIVE, Selections.all(), false);
+    for (String cursor = ""; cursor != null; ) {
+      String from = cursor;
+      cursor = primary.call(core -> core.sweep(redrive, 1_000, from)).join().cursor();
+    }
+    world.runFor(5_000);
+
+    assertThat(lookUp(last).state()).isEqualTo(JobView.State.AWAITING);
+  }
+
+  @Test
+  void aBatchEndsThoughItsShardFellBehindBeforeItsPartsWereFirstPulled() {
+    checkEndsFromBeforeFirstPull(/* areTold= */ true);
+  }
+
+  @Test
+  void aBatchEndsThoughItsPartsWereFirstPulledBeforeItHeardOfThem() {
+    checkEndsFromBeforeFirstPull(/* areTold= */ false);
+  }
+
+  /** A shard that knows of no standby logs its parts' completions as rows. */
+  private void checkEndsFromBeforeFirstPull(boolean areTold) {
+    world.network().useCodec(Node.codec());
+    Region standby = new Region(world, shape(24 << 20), 10, 1, 0);
+    primary.found();
+    standby.found();
+    saveBatches(20, 3, 0);
+    primary.nodes().forEach(host -> host.program().ignore(message -> message instanceof ShardRequest.Pull pull && pull.firstHash() > 0));
+    standby.follow(primary);
+    world.runFor(5_000);
+
+    primary.nodes().forEach(host -> host.program().ignore(message -> message instanceof ShardRequest.Pull || (!areTold && message instanceof BatchMessage.Tell)));
+    var _ = new Workers(world, primary.clients().program(), new Ledger(), /* isAtStandby= */ false);
+    world.runFor(5_000);
+    primary.nodes().forEach(host -> host.program().ignore(message -> (message instanceof ShardRequest.Pull pull && pull.firstHash() == 0) || (!areTold && message instanceof BatchMessage.Tell)));
+    await(() -> standby.status().state() == MirrorStatus.State.FOLLOWING, standby);
+    primary.nodes().forEach(Host::powerLoss);
+
+    checkAllEndOncePromoted(standby);
   }
 
   @Test

@@ -9,9 +9,9 @@ import io.tidewater.protocol.batch.PartEnd;
 import io.tidewater.protocol.batch.PartId;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +92,15 @@ public sealed interface Note
   @Tag(5605)
   record EndsOwed(long number, List<Parts> batches) implements Note {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    public record Parts(BatchHandle batch, long[] parts) {}
+    public record Parts(BatchHandle batch, long[] parts) {
+      /** The parts' own names are gone, and a debt needs none. */
+      public List<Job> asJobs() {
+        return LongStream.of(parts)
+            .mapToObj(number -> PartId.of(batch.toString(), (int) number))
+            .map(id -> new Job(id, batch.queue(), "part", 0, 0, Map.of(), new byte[0]))
+            .toList();
+      }
+    }
 
     public static EndsOwed none(long number) {
       return new EndsOwed(number, List.of());
@@ -100,16 +108,10 @@ public sealed interface Note
 
     @Override
     public List<JobView> asRecords() {
-      List<JobView> debts = new ArrayList<>();
-      for (Parts each : batches) {
-        for (long number : each.parts) {
-          String id = PartId.of(each.batch.toString(), (int) number);
-          // The part's own names are gone, and a debt needs none.
-          Job part = new Job(id, each.batch.queue(), "part", 0, 0, Map.of(), new byte[0]);
-          debts.add(JobView.ofDebt(new JobKey(JobKey.hashOf(id), 0), part, PartEnd.COMPLETED));
-        }
-      }
-      return debts;
+      return batches.stream()
+          .flatMap(each -> each.asJobs().stream())
+          .map(part -> JobView.ofDebt(new JobKey(JobKey.hashOf(part.id()), 0), part, PartEnd.COMPLETED))
+          .toList();
     }
   }
 
@@ -123,12 +125,15 @@ public sealed interface Note
   record UnrecordedEnds(int queueHash, long untilMillis) implements Note {}
 
   /**
-   * A standby cluster copies this shard, unless it is silent until then. A time of 0 withdraws it.
+   * A standby cluster copies this shard.
+   *
+   * @param untilMillis it is forgotten if it is silent until then; 0 withdraws it
+   * @param snapshotAtMillis it has no snapshot that is later; 0 if it has none
    */
   @Tag(6204)
-  record Standby(long cluster, long untilMillis) implements Note {
+  record Standby(long cluster, long untilMillis, long snapshotAtMillis) implements Note {
     public static Standby none(long standby) {
-      return new Standby(standby, 0);
+      return new Standby(standby, 0, 0);
     }
   }
 

@@ -299,8 +299,8 @@ public final class ShardTables {
     return standbys.rows();
   }
 
-  public long standbyUntilMillis(long standby) {
-    return standbys.get(standby).untilMillis();
+  public Standby standby(long cluster) {
+    return standbys.get(cluster);
   }
 
   public Mirrored mirrored() {
