@@ -57,7 +57,19 @@ An export read on to every follow-up, as it does for a redriven job. So it could
 `BackupOfChainsTest` shows both on the code before: ends that came twice, and with order keys 64 of 384 that never came. Its first form was too small to span two pages, and took a step that waited out its recorded lease for a lost one.
 
 The simulator reads such backups amid its faults (`ChainBackups`): 45 seeds judged 132, and none failed. At first it missed a planted bug in all of 12 seeds, as it read too soon after the hold. With a pause there, 7 of 12 catch it.
-It restores none of them, and has neither order keys nor batches in them. Real nodes' tests have those, and `SalvagedBatchTest` has the salvage.
+It restores none of those. `SalvagedBatchTest` has the salvage.
+
+Runs with `--backups` do restore. They call the real `Export`, which needed only an interface for its blocking calls, and use the load and the audit of two regions. Their first 60 seeds found [a false alarm](bugs/sound-backup-said-it-stood-still.md).
+Four bugs were planted, and at first eight seeds caught only one. Each miss was a weakness of the run:
+
+| Weakness | Change |
+|---|---|
+| One call read all shards within 20 ms | Pages of 5 to 60 jobs, with pauses |
+| The old cluster ran on for 3 s, and finished the chains that the backup lacked | It is stopped as the backup ends |
+| Few batches were under way | Forty begin just before the backup |
+| No part seemed to complete while it was hot, as all were delayed | Some wait under a pause instead |
+
+Eight seeds now catch the four 8, 7, 1 and 1 times.
 
 A follow-up that is made, dies and is redriven within one backup is taken whatever its step, so it can still be there beside that step.
 

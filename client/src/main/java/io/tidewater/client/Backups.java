@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -162,8 +163,21 @@ public final class Backups {
             new SecureRandom().nextLong(),
             map.lettersMarkedFromMillis()));
 
-    try (var export = new Export(engine, admin, out, scratch, progress)) {
+    long name = new SecureRandom().nextLong();
+    try (var export = new Export(new Reached(engine, admin), name, out, scratch, progress)) {
       return export.run();
+    }
+  }
+
+  private record Reached(Engine engine, Admin admin) implements Export.Cluster {
+    @Override
+    public <T> T ask(Function<ClientCore, CompletableFuture<T>> call) {
+      return engine.await(() -> engine.call(call));
+    }
+
+    @Override
+    public long timeMillis() {
+      return admin.stats(false).timeMillis();
     }
   }
 

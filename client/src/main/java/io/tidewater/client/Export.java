@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
@@ -13,23 +14,36 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /** Reads a cluster's jobs into one backup. Blocking. */
 final class Export implements BackedUpLines.Source, Closeable {
-  private static final int JOBS_PER_PART = 4_096;
   private static final long RENEWAL_NANOS = TimeUnit.MILLISECONDS.toNanos(HoldEnds.MILLIS_MAX / 10);
+
+  /** How it reaches the cluster. The simulator has one with no threads. */
+  interface Cluster {
+    /** Waits for the call's value. */
+    <T> T ask(Function<ClientCore, CompletableFuture<T>> call);
+
+    long timeMillis();
+
+    /** The most that one call reads, from however many shards. */
+    default int jobsPerPart() {
+      return 4_096;
+    }
+  }
 
   private interface Choice {
     boolean takes(JobView view) throws IOException;
   }
 
-  private final Engine engine;
-  private final Admin admin;
+  private final Cluster cluster;
+  private final long name;
   private final OutputStream out;
   private final Path folder;
   private final LongConsumer progress;
@@ -47,16 +61,15 @@ final class Export implements BackedUpLines.Source, Closeable {
   private long jobs;
   private long damaged;
 
-  private final long name = new SecureRandom().nextLong();
   private long heldAtNanos;
   private boolean isHolding;
   private boolean holdHasLapsed;
   private BackedUpChains chains;
 
-  /** The folder is for temporary files. */
-  Export(Engine engine, Admin admin, OutputStream out, Path folder, LongConsumer progress) {
-    this.engine = engine;
-    this.admin = admin;
+  /** The name tells its hold from other backups'. The folder is for temporary files. */
+  Export(Cluster cluster, long name, OutputStream out, Path folder, LongConsumer progress) {
+    this.cluster = cluster;
+    this.name = name;
     this.out = out;
     this.folder = folder;
     this.progress = progress;
@@ -67,7 +80,7 @@ final class Export implements BackedUpLines.Source, Closeable {
   }
 
   Backups.Summary run() throws IOException {
-    var ticks = new PendingTicks(engine, copiedTicks);
+    var ticks = new PendingTicks(cluster, copiedTicks);
     laterJobs = ticks.begin();
     List<EndsHeld> holds = holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ false);
     chains = new BackedUpChains(holds, folder);
@@ -91,11 +104,13 @@ final class Export implements BackedUpLines.Source, Closeable {
           page -> write(page.stream().filter(chains::isLateFollowUp).toList()));
     }
     if (ticks.hasSchedules()) {
-      long now = admin.stats(false).timeMillis();
+      long now = cluster.timeMillis();
       ticks.forEachOwed(now, this::write);
       forEachPage(Operation.EXPORT, laterJobs, page -> write(ticks.noteCopied(page, now)));
     }
-    holdEnds(0, /* renews= */ true);
+    // Only a renewal can tell of a lapse. The end may arrive twice, or at both halves of a split.
+    holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ true);
+    holdEnds(0, /* renews= */ false);
     // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
     forEachPage(Operation.EXPORT_FINISHED, "", this::write);
     BackupFile.write(out, new BackupFile.End(records));
@@ -105,8 +120,7 @@ final class Export implements BackedUpLines.Source, Closeable {
   private List<EndsHeld> holdEnds(long millis, boolean renews) {
     isHolding = millis > 0;
     heldAtNanos = System.nanoTime();
-    List<EndsHeld> holds =
-        engine.await(() -> engine.call(core -> core.holdEnds(0, name, millis, renews)));
+    List<EndsHeld> holds = cluster.ask(core -> core.holdEnds(0, name, millis, renews));
     holdHasLapsed |= holds.stream().anyMatch(EndsHeld::hasLapsed);
     return holds;
   }
@@ -189,7 +203,7 @@ final class Export implements BackedUpLines.Source, Closeable {
     if (isHolding && System.nanoTime() - heldAtNanos > RENEWAL_NANOS) {
       holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ true);
     }
-    return engine.await(() -> engine.call(core -> core.sweep(sweep, JOBS_PER_PART, cursor)));
+    return cluster.ask(core -> core.sweep(sweep, cluster.jobsPerPart(), cursor));
   }
 
   private void write(List<JobView> page) throws IOException {

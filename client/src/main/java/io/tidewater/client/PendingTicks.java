@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class PendingTicks {
   private record Span(long lastHash, Map<String, Long> madeThroughMillis) {}
 
-  private final Engine engine;
+  private final Export.Cluster cluster;
   private final TreeMap<Long, Span> byFirstHash = new TreeMap<>();
 
   /** Those of their jobs that the backup has. */
   private final FiledSet copied;
 
-  PendingTicks(Engine engine, FiledSet copied) {
-    this.engine = engine;
+  PendingTicks(Export.Cluster cluster, FiledSet copied) {
+    this.cluster = cluster;
     this.copied = copied;
   }
 
@@ -105,7 +105,6 @@ final class PendingTicks {
 
   private TickPage list(
       long first, long last, @Nullable Map<String, Long> afterMillis, long throughMillis) {
-    return engine.await(
-        () -> engine.call(core -> core.listTicks(first, last, afterMillis, throughMillis)));
+    return cluster.ask(core -> core.listTicks(first, last, afterMillis, throughMillis));
   }
 }

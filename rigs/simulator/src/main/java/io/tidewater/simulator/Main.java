@@ -47,6 +47,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--regions", description = "Run a primary and its standby, and promote that.")
   private boolean regions;
 
+  @Option(names = "--backups", description = "Back up a cluster, and restore that in another.")
+  private boolean backups;
+
   @Option(names = "--threads", description = "Default: one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -94,12 +97,15 @@ public final class Main implements Callable<Integer> {
   }
 
   private Result run(long seed, @Nullable Consumer<String> tracer) {
+    if (backups) {
+      return Simulation.runBackup(seed, tracer);
+    }
     return regions ? Simulation.runTwoRegions(seed, tracer) : Simulation.run(seed, tracer);
   }
 
   private void replay() {
     Result result = run(first, trace ? System.out::println : null);
-    if (!regions) {
+    if (!regions && !backups) {
       System.out.println(result.scenario());
     }
     if (result.failure() != null) {
@@ -145,7 +151,7 @@ public final class Main implements Callable<Integer> {
       System.err.printf(
           "seed %d %s at %d ms: %s%n",
           result.seed(),
-          regions ? "of two regions" : result.scenario().weather(),
+          regions || backups ? "of two regions" : result.scenario().weather(),
           result.simulatedMillis(),
           result.verdict());
     }

@@ -17,6 +17,7 @@ import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.history.FinalAudit;
 import io.tidewater.simulator.history.History;
 import io.tidewater.simulator.load.Load;
+import io.tidewater.simulator.regions.BackupAndRestore;
 import io.tidewater.simulator.regions.TwoRegions;
 import io.tidewater.world.Describe;
 import io.tidewater.world.Host;
@@ -62,6 +63,11 @@ public final class Simulation {
   /** Runs a primary and its standby instead, which have a shape of their own. */
   public static Result runTwoRegions(long seed, @Nullable Consumer<String> tracer) {
     return run(seed, tracer, (world, _) -> new TwoRegions(world).play());
+  }
+
+  /** Likewise, for a cluster that is backed up and another that restores it. */
+  public static Result runBackup(long seed, @Nullable Consumer<String> tracer) {
+    return run(seed, tracer, (world, _) -> new BackupAndRestore(world).play());
   }
 
   private static Result run(

@@ -5,6 +5,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class TwoRegionsTest {
@@ -19,6 +20,16 @@ class TwoRegionsTest {
     if (result.failure() != null) {
       throw new AssertionError(
           "replay with: simulator/run " + seed + " --regions --trace", result.failure());
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aRestoredBackupKeepsEveryPromise(long seed) {
+    Result result = Simulation.runBackup(seed, null);
+    if (result.failure() != null) {
+      throw new AssertionError(
+          "replay with: simulator/run " + seed + " --backups --trace", result.failure());
     }
   }
 }

@@ -35,5 +35,6 @@ public sealed interface BatchMessage extends Message {
    *     further answer comes as each standby catches up, and has 0 once all have
    */
   @Tag(5621)
-  record Counted(int shard, long id, List<Integer> places, long keepBeforeMillis) implements BatchMessage {}
+  record Counted(int shard, long id, List<Integer> places, long keepBeforeMillis)
+      implements BatchMessage {}
 }

@@ -35,8 +35,7 @@ public final class Teller {
   private final Supplier<Topology> topology;
   private final SequencedMap<Long, Sent> sent = new LinkedHashMap<>();
 
-  public Teller(
-      int shard, Platform platform, Supplier<Topology> topology) {
+  public Teller(int shard, Platform platform, Supplier<Topology> topology) {
     this.shard = shard;
     this.platform = platform;
     this.topology = topology;
@@ -61,12 +60,7 @@ public final class Teller {
       long id = platform.random().nextLong();
       sent.put(id, new Sent(platform.clock().monotonicMillis(), own));
       var tell =
-          new BatchMessage.Tell(
-              to,
-              shard,
-              id,
-              asOfMillis,
-              own.stream().map(Item::ends).toList());
+          new BatchMessage.Tell(to, shard, id, asOfMillis, own.stream().map(Item::ends).toList());
       ClusterMap.Shard listed = now.shard(to);
       for (int node : listed == null ? List.<Integer>of() : listed.replicas()) {
         platform.network().send(node, tell);
@@ -75,9 +69,12 @@ public final class Teller {
   }
 
   public void receive(BatchMessage.Counted answer) {
-    Sent message = answer.keepBeforeMillis() == 0 ? sent.remove(answer.id()) : sent.get(answer.id());
+    Sent message =
+        answer.keepBeforeMillis() == 0 ? sent.remove(answer.id()) : sent.get(answer.id());
     if (message != null) {
-      answer.places().forEach(place -> message.items.get(place).counted.accept(answer.keepBeforeMillis()));
+      answer
+          .places()
+          .forEach(place -> message.items.get(place).counted.accept(answer.keepBeforeMillis()));
     }
   }
 

@@ -129,7 +129,9 @@ final class BatchCounts {
       return;
     }
     Found found = find(batch, matches);
-    if (found == null || found.state.isReleased() || words.stream().allMatch(word -> word.ends.parts().length == 0)) {
+    if (found == null
+        || found.state.isReleased()
+        || words.stream().allMatch(word -> word.ends.parts().length == 0)) {
       words.forEach(word -> counted.add(word.ends));
       return;
     }
@@ -173,7 +175,8 @@ final class BatchCounts {
       int node = heard.node;
       int shard = heard.message.from();
       long id = heard.message.id();
-      untilCopied.accept(keepBefore -> network.send(node, new BatchMessage.Counted(shard, id, places, keepBefore)));
+      untilCopied.accept(keepBefore ->
+          network.send(node, new BatchMessage.Counted(shard, id, places, keepBefore)));
     }
   }
 

@@ -73,7 +73,8 @@ final class NotedDebts {
           for (Told each : rows) {
             long[] own = each.left.get(batch);
             // A row is from before this shard's first pull, and the batch's may have had its own.
-            if (own != null && (keepBeforeMillis == 0 || debts.tryTakeOver(new EndsOwed.Parts(batch, own)))) {
+            if (own != null
+                && (keepBeforeMillis == 0 || debts.tryTakeOver(new EndsOwed.Parts(batch, own)))) {
               each.left.remove(batch);
               if (each.left.isEmpty()) {
                 proposals.forget(each.row);

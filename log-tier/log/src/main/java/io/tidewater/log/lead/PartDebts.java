@@ -54,7 +54,8 @@ final class PartDebts {
   }
 
   /** One record's debt, as it was read. */
-  private record Debt(long sequence, PartEnd owed, int part, long beganAt, long originMillis, boolean isBulky) {}
+  private record Debt(
+      long sequence, PartEnd owed, int part, long beganAt, long originMillis, boolean isBulky) {}
 
   /** See {@link BatchMessage.Counted}. */
   private record Counted(Debt debt, @Nullable BatchHandle batch, long keepBeforeMillis) {}
@@ -158,7 +159,9 @@ final class PartDebts {
           long bytes = 0;
           for (long sequence : sequences) {
             JobRef job = found.get(sequence);
-            if (job == null || job.facts().owed() == null || (purpose == Purpose.ASK_IF_COPIED && proposals.newDebts.contains(sequence))) {
+            if (job == null
+                || job.facts().owed() == null
+                || (purpose == Purpose.ASK_IF_COPIED && proposals.newDebts.contains(sequence))) {
               continue;
             }
             if (!hashRange.serves(job.hash())) {
@@ -278,7 +281,8 @@ final class PartDebts {
             }
             debts.forEach(debt -> counted.add(new Counted(debt, subject.batch, keepBeforeMillis)));
           };
-      var ends = new BatchMessage.Ends(subject.batch, asks ? PartEnd.COMPLETED : subject.end, parts);
+      var ends =
+          new BatchMessage.Ends(subject.batch, asks ? PartEnd.COMPLETED : subject.end, parts);
       items.add(new Teller.Item(ends, confirmed));
     });
     items.sort(Comparator.comparing(item -> item.ends().end() != PartEnd.PENDING));
@@ -293,7 +297,9 @@ final class PartDebts {
             Debt debt = answer.debt;
             JobRef part = proposals.current(found.get(debt.sequence));
             // Once the range is given away, its last copy may be under way.
-            if (part == null || part.facts().owed() != debt.owed || !hashRange.serves(part.hash())) {
+            if (part == null
+                || part.facts().owed() != debt.owed
+                || !hashRange.serves(part.hash())) {
               continue;
             }
             stopWaitingFor(debt.sequence);

@@ -168,7 +168,9 @@ final class Standbys {
     var moment = new Moment(MapInForce.loggedIn(store.range()), isLast);
     Supplier<Moment> takeMoment =
         () -> {
-          renew(standby, Math.max(clock.wallMillis(), proposals.notes().standby(standby).snapshotAtMillis()));
+          renew(
+              standby,
+              Math.max(clock.wallMillis(), proposals.notes().standby(standby).snapshotAtMillis()));
           return moment;
         };
     new PageReader(store, () -> appliedIndex, ask, spare, recordsMax, takeMoment)
@@ -176,7 +178,8 @@ final class Standbys {
             (records, page) -> {
               measure(records);
               // A later leader must know of the snapshot.
-              proposals.afterCommit(() -> call.reply(new ShardReply.Pulled(call.id(), records, page)));
+              proposals.afterCommit(
+                  () -> call.reply(new ShardReply.Pulled(call.id(), records, page)));
             },
             call::redirect);
   }

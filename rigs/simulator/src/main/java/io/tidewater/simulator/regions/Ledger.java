@@ -40,8 +40,14 @@ final class Ledger {
   static final class Entry {
     private long savedAtMillis = NEVER;
     private long endedAtMillis = NEVER;
+    private String id = "";
     private boolean mayHaveEnded;
     private boolean ranAtStandby;
+
+    /** Empty until a worker has got it. */
+    String id() {
+      return id;
+    }
 
     long savedAtMillis() {
       return savedAtMillis;
@@ -68,7 +74,7 @@ final class Ledger {
 
   private final Map<Name, Entry> entries = new LinkedHashMap<>();
   private final List<Name> standbyRuns = new ArrayList<>();
-  private final Map<Integer, Integer> partsByBatch = new LinkedHashMap<>();
+  private final Map<Integer, List<Name>> partsByBatch = new LinkedHashMap<>();
 
   /** The times at which a policy's weight was confirmed as 1, 2 and so on. */
   private final Map<Integer, Long> weights = new LinkedHashMap<>();
@@ -86,8 +92,17 @@ final class Ledger {
     return standbyRuns;
   }
 
-  Map<Integer, Integer> partsByBatch() {
+  /** A part may also be of a kind that is held, dies, is cancelled or begins a chain. */
+  Map<Integer, List<Name>> partsByBatch() {
     return partsByBatch;
+  }
+
+  List<Name> partsOf(Name last) {
+    return partsByBatch.getOrDefault(last.group(), List.of());
+  }
+
+  void started(Name name, String id) {
+    of(name).id = id;
   }
 
   Map<Integer, Long> weights() {

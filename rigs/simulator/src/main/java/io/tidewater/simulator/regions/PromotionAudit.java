@@ -7,34 +7,68 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.simulator.history.Check;
 import io.tidewater.simulator.regions.Ledger.Kind;
 import io.tidewater.simulator.regions.Ledger.Name;
+import io.tidewater.world.World;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Judges what a promoted standby has done by what the primary's clients were told.
+ * Judges what a promoted standby, or a restored cluster, has done by what the primary's clients
+ * were told.
  *
  * @param asOfMillis by its own word, it has all that was confirmed before this time of the world
  * @param keptBeforeMillis and no job is lost that was confirmed before this one
  */
 record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
+  /** Lets its workers run all that it has. */
+  void checkJobs(World world, Region standby, Shape shape) {
+    standby.set(Jobs.typeOf(Kind.HELD), Policy.EMPTY.withPaused(false));
+    // Delayed jobs that are still to run would otherwise escape the audit.
+    world.runFor(5_000 + Math.max(0, -shape.standbyAheadMillis()));
+    if (!standby.holdsInTime(() -> unfinished().isEmpty())) {
+      Name name = unfinished().orElseThrow();
+      checkFor(name)
+          .require(false, () -> name + " never ran; as of " + asOfMillis + standby.describe());
+    }
+    checkNoBatchAwaits(standby);
+    checkRuns();
+    checkRemains(standby);
+  }
+
+  /** Also one whose final job has run at the primary since. */
+  private void checkNoBatchAwaits(Region standby) {
+    ledger
+        .partsByBatch()
+        .forEach((batch, parts) -> {
+          String id = Jobs.idOf(new Name(Kind.FINAL, batch, 0));
+          Check.WORKFLOWS_END.require(
+              !parts.stream().allMatch(this::wasKept)
+                  || standby.holdsInTime(
+                      () -> standby.call(core -> core.lookUp(Jobs.QUEUE, id)).join().isEmpty()),
+              () -> id + " is left, though all of " + parts + " were saved before " + asOfMillis);
+        });
+  }
+
   /** The first promised job that has yet to run, if any. */
-  Optional<Name> unfinished() {
+  private Optional<Name> unfinished() {
     return ledger.entries().keySet().stream().filter(this::isOwed).findFirst();
   }
 
   private boolean isOwed(Name name) {
+    if (name.kind() == Kind.STEP && ledger.of(name).ranAtStandby()) {
+      return !ledger.of(new Name(Kind.STEP, name.group(), Jobs.STEPS)).ranAtStandby();
+    }
     if (!wasKept(name)) {
       return false;
     }
     return switch (name.kind()) {
       case STEP -> !ledger.of(new Name(Kind.STEP, name.group(), Jobs.STEPS)).isDone();
-      case FINAL -> partsOf(name).stream().allMatch(this::wasKept) && !ledger.of(name).isDone();
+      case FINAL ->
+          ledger.partsOf(name).stream().allMatch(this::wasKept) && !ledger.of(name).isDone();
       case EDITED ->
           ledger.entries().entrySet().stream()
               .noneMatch(each -> isSameOrLater(each.getKey(), name) && each.getValue().isDone());
@@ -52,13 +86,7 @@ record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
     return ledger.of(name).savedAtMillis() < keptBeforeMillis;
   }
 
-  private List<Name> partsOf(Name last) {
-    return IntStream.range(0, ledger.partsByBatch().getOrDefault(last.group(), 0))
-        .mapToObj(part -> new Name(Kind.PART, last.group(), part))
-        .toList();
-  }
-
-  static Check checkFor(Name unfinished) {
+  private static Check checkFor(Name unfinished) {
     return switch (unfinished.kind()) {
       case STEP -> Check.FOLLOW_UPS_EXACT;
       case FINAL -> Check.WORKFLOWS_END;
@@ -67,7 +95,7 @@ record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
     };
   }
 
-  void checkRuns() {
+  private void checkRuns() {
     Map<Integer, Long> lastInKey = new HashMap<>();
     for (Name name : ledger.standbyRuns()) {
       // A worker that has lost its lease is told OK all the same, and may leave a newer job
@@ -89,19 +117,21 @@ record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
     }
   }
 
-  /** Every tick between the first and the last has run, and none of those that the lag excuses. */
-  void checkTicks(long everyMillis) {
+  /** Every tick has run, from the first up to this time of the cluster. */
+  void checkTicks(long throughMillis) {
     long[] ticks =
         ledger.entries().entrySet().stream()
             .filter(each -> each.getKey().kind() == Kind.TICK && each.getValue().isDone())
             .mapToLong(each -> each.getKey().number())
+            .filter(at -> at <= throughMillis)
             .sorted()
             .toArray();
     Check.ONE_JOB_A_TICK.require(
-        ledger.standbyRuns().stream().anyMatch(name -> name.kind() == Kind.TICK)
-            && Arrays.equals(
-                ticks,
-                LongStream.iterate(ticks[0], at -> at + everyMillis).limit(ticks.length).toArray()),
+        Arrays.equals(
+            ticks,
+            LongStream.iterate(
+                    ticks[0], at -> at <= throughMillis, at -> at + Producers.TICK_MILLIS)
+                .toArray()),
         () -> "these have run: " + Arrays.toString(ticks));
   }
 
@@ -117,7 +147,7 @@ record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
   }
 
   /** Dead letters, results and remembered IDs, for a sample of those that had ended. */
-  void checkRemains(Region standby) {
+  private void checkRemains(Region standby) {
     for (Kind kind : List.of(Kind.DOOMED, Kind.KEPT)) {
       List<Name> ended =
           ledger.entries().keySet().stream()
@@ -130,7 +160,7 @@ record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
   }
 
   private void checkRemainsOf(Name name, Region standby) {
-    String id = Jobs.idOf(name);
+    String id = ledger.of(name).id();
     JobView view = standby.call(core -> core.lookUp(Jobs.QUEUE, id)).join().orElse(null);
     if (name.kind() == Kind.DOOMED) {
       Check.DEAD_LETTERS_EXACT.require(

@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
 /** One cluster's nodes, and a machine beside them on which its clients run. */
 final class Region {
   private static final long TIMEOUT_MILLIS = 10_000;
+  private static final long RECOVERY_MILLIS_MAX = 60_000;
 
   private static final Pacing PACING =
       new Pacing(
@@ -206,6 +208,27 @@ final class Region {
     return Objects.requireNonNullElse(
         MirrorStatus.of(stats(), map()),
         new MirrorStatus(MirrorStatus.State.STARTING, List.of(), null, null, List.of()));
+  }
+
+  /** Repeats the edit until it is confirmed. */
+  void set(TypeName name, PolicyChange change) {
+    Check.EVERY_CALL_ANSWERED.require(holdsInTime(() -> change(name, change)), this::describe);
+  }
+
+  void set(TypeName name, Policy policy) {
+    set(name, new PolicyChange(policy, List.of()));
+  }
+
+  /** Runs the world until the condition holds, for as long as a recovery may take. */
+  boolean holdsInTime(BooleanSupplier condition) {
+    long deadlineMillis = world.nowMillis() + RECOVERY_MILLIS_MAX;
+    while (!condition.getAsBoolean()) {
+      if (world.nowMillis() >= deadlineMillis) {
+        return false;
+      }
+      world.runFor(100);
+    }
+    return true;
   }
 
   /** Whether the edit was confirmed. */

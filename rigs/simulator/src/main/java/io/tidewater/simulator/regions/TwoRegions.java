@@ -1,11 +1,6 @@
 package io.tidewater.simulator.regions;
 
 import io.tidewater.protocol.Closure;
-import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.Schedule;
-import io.tidewater.protocol.TypeName;
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.mirror.MirrorStatus;
 import io.tidewater.protocol.mirror.MirrorStatus.State;
 import io.tidewater.server.node.Node;
@@ -15,17 +10,14 @@ import io.tidewater.simulator.regions.Ledger.Name;
 import io.tidewater.simulator.regions.Shape.Ending;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
 /** One seed's run: mirror a loaded cluster under faults, promote the standby, and audit it. */
 public final class TwoRegions {
-  private static final long RECOVERY_MILLIS_MAX = 60_000;
   private static final long PROMOTION_MILLIS_MAX = 10_000;
   private static final long CALM_LAG_MILLIS_MAX = 2_000;
-  private static final long TICK_MILLIS = 300;
   private static final Name PROBE = new Name(Kind.PLAIN, 1, 0);
 
   private final World world;
@@ -42,7 +34,7 @@ public final class TwoRegions {
     world.network().useCodec(Node.codec());
     primary = new Region(world, shape, 0, 3, 0);
     standby = new Region(world, shape, 10, shape.standbyNodes(), shape.standbyAheadMillis());
-    producers = new Producers(world, shape, primary.clients().program(), ledger);
+    producers = new Producers(world, shape, primary, ledger);
   }
 
   /** Throws if a check fails. */
@@ -75,7 +67,7 @@ public final class TwoRegions {
     long beganAtMillis = world.nowMillis();
     promote();
     Check.PROMOTED_IN_TIME.require(
-        !isCalm || shape.splits() || world.nowMillis() - beganAtMillis < PROMOTION_MILLIS_MAX,
+        !isCalm || world.nowMillis() - beganAtMillis < PROMOTION_MILLIS_MAX,
         () -> "it took " + (world.nowMillis() - beganAtMillis) + " ms");
     standbyFaults.end();
     producers.stop();
@@ -84,36 +76,12 @@ public final class TwoRegions {
   }
 
   private void startLoad() {
-    set(
-        primary,
-        new TypeName(Jobs.QUEUE, TypeName.ANY),
-        Policy.EMPTY.withRetries(Collections.nCopies(50, 100L)));
-    set(
-        primary,
-        Jobs.typeOf(Kind.KEPT),
-        Policy.EMPTY.withRemember(600_000L).withKeepFinished(600_000L));
-    set(primary, Jobs.typeOf(Kind.PLAIN), Policy.EMPTY.withConcurrency(20));
-    var schedule =
-        new Schedule(
-            "",
-            Schedule.DEFAULT_ZONE,
-            TICK_MILLIS,
-            Jobs.of(new Name(Kind.TICK, 0, 0), 0, 0).withId(""));
-    primary
-        .call(core -> core.control(id -> new ControlRequest.PutSchedule(id, "tick", schedule)))
-        .join();
     var _ = new Workers(world, primary.clients().program(), ledger, /* isAtStandby= */ false);
     var _ = new Workers(world, standby.clients().program(), ledger, /* isAtStandby= */ true);
     producers.start();
   }
 
-  private void set(Region region, TypeName name, Policy policy) {
-    await(
-        Check.EVERY_CALL_ANSWERED, () -> region.change(name, new PolicyChange(policy, List.of())));
-  }
-
   private void startMirror() {
-
     standby.follow(primary);
     await(
         Check.STANDBY_CATCHES_UP,
@@ -152,6 +120,10 @@ public final class TwoRegions {
             .filter(Host::isUp)
             .forEach(host -> host.program().withholdPagesOfFirstShard());
         world.runFor(world.random().nextLong(1_000, 4_000));
+        if (world.chance(0.5)) {
+          var _ = SlowBackup.of(world, primary);
+          world.runFor(world.random().nextLong(3_000));
+        }
       }
     }
     if (shape.ending() != Ending.PLANNED) {
@@ -180,17 +152,14 @@ public final class TwoRegions {
     if (!isPlanned) {
       returnPrimary();
     }
-    set(standby, Jobs.typeOf(Kind.HELD), Policy.EMPTY.withPaused(false));
-    // Delayed jobs that are still to run would otherwise escape the audit.
-    world.runFor(5_000 + Math.max(0, -shape.standbyAheadMillis()));
-    if (!holdsInTime(() -> audit.unfinished().isEmpty())) {
-      Name name = audit.unfinished().orElseThrow();
-      PromotionAudit.checkFor(name)
-          .require(false, () -> name + " never ran; as of " + asOfMillis + standby.describe());
-    }
-    audit.checkRuns();
-    audit.checkTicks(TICK_MILLIS);
-    audit.checkRemains(standby);
+    audit.checkJobs(world, standby, shape);
+    OptionalLong lastTick =
+        ledger.standbyRuns().stream()
+            .filter(name -> name.kind() == Kind.TICK)
+            .mapToLong(Name::number)
+            .max();
+    Check.ONE_JOB_A_TICK.require(lastTick.isPresent(), () -> "no tick has run since");
+    audit.checkTicks(lastTick.orElseThrow());
     if (isPlanned) {
       String answer = primary.enqueue(Jobs.of(PROBE, 0, 0));
       Check.PLANNED_PROMOTION_LOSES_NOTHING.require(
@@ -210,18 +179,7 @@ public final class TwoRegions {
 
   private void await(Check check, BooleanSupplier condition) {
     check.require(
-        holdsInTime(condition),
+        standby.holdsInTime(condition),
         () -> shape + " " + standby.status() + primary.describe() + standby.describe());
-  }
-
-  private boolean holdsInTime(BooleanSupplier condition) {
-    long deadlineMillis = world.nowMillis() + RECOVERY_MILLIS_MAX;
-    while (!condition.getAsBoolean()) {
-      if (world.nowMillis() >= deadlineMillis) {
-        return false;
-      }
-      world.runFor(100);
-    }
-    return true;
   }
 }

@@ -13,7 +13,9 @@ import io.tidewater.simulator.load.Client;
 import io.tidewater.simulator.regions.Ledger.Kind;
 import io.tidewater.simulator.regions.Ledger.Name;
 import io.tidewater.world.World;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Runs the jobs of one region, and records that. */
 final class Workers implements Subscription.Listener {
@@ -24,6 +26,9 @@ final class Workers implements Subscription.Listener {
   private final Ledger ledger;
   private final boolean isAtStandby;
   private final Subscription subscription;
+
+  /** A chain that has forked in this region has two for one step. */
+  private final Map<Name, String> stepIds = new HashMap<>();
 
   Workers(World world, Client client, Ledger ledger, boolean isAtStandby) {
     this.world = world;
@@ -37,12 +42,18 @@ final class Workers implements Subscription.Listener {
   @Override
   public void start(Lease lease) {
     Name name = Jobs.nameOf(lease.delivery().job());
+    String id = lease.delivery().job().id();
+    ledger.started(name, id);
     if (isAtStandby) {
       ledger.ranAtStandby(name);
     }
+    if (name.kind() == Kind.STEP) {
+      String first = stepIds.computeIfAbsent(name, _ -> id);
+      Check.FOLLOW_UPS_EXACT.require(
+          first.equals(id), () -> name + " ran as " + first + " and " + id);
+    }
     if (name.kind() == Kind.FINAL) {
-      for (int part = 0; part < ledger.partsByBatch().getOrDefault(name.group(), 0); part++) {
-        Name own = new Name(Kind.PART, name.group(), part);
+      for (Name own : ledger.partsOf(name)) {
         Check.BATCHES_EXACT.require(ledger.of(own).isDone(), () -> name + " ran before " + own);
       }
     }

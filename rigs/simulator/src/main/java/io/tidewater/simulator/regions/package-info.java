@@ -1,4 +1,4 @@
-/** A primary and its standby from one seed: faults on both sides, a promotion, and its audit. */
+/** Two clusters from one seed: faults on both sides, a promotion or a restore, and its audit. */
 @NullMarked
 package io.tidewater.simulator.regions;
 

@@ -7,6 +7,7 @@ import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobPage;
@@ -18,9 +19,8 @@ import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartId;
-import io.tidewater.log.batch.BatchMessage;
-import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.mirror.MirrorStatus;
 import io.tidewater.server.node.Node;
 import io.tidewater.simulator.regions.Ledger.Kind;
@@ -326,14 +326,31 @@ class StandbyTest {
     primary.found();
     standby.found();
     saveBatches(20, 3, 0);
-    primary.nodes().forEach(host -> host.program().ignore(message -> message instanceof ShardRequest.Pull pull && pull.firstHash() > 0));
+    primary
+        .nodes()
+        .forEach(host ->
+            host.program()
+                .ignore(
+                    message -> message instanceof ShardRequest.Pull pull && pull.firstHash() > 0));
     standby.follow(primary);
     world.runFor(5_000);
 
-    primary.nodes().forEach(host -> host.program().ignore(message -> message instanceof ShardRequest.Pull || (!areTold && message instanceof BatchMessage.Tell)));
+    primary
+        .nodes()
+        .forEach(host ->
+            host.program()
+                .ignore(message ->
+                    message instanceof ShardRequest.Pull
+                        || (!areTold && message instanceof BatchMessage.Tell)));
     var _ = new Workers(world, primary.clients().program(), new Ledger(), /* isAtStandby= */ false);
     world.runFor(5_000);
-    primary.nodes().forEach(host -> host.program().ignore(message -> (message instanceof ShardRequest.Pull pull && pull.firstHash() == 0) || (!areTold && message instanceof BatchMessage.Tell)));
+    primary
+        .nodes()
+        .forEach(host ->
+            host.program()
+                .ignore(message ->
+                    (message instanceof ShardRequest.Pull pull && pull.firstHash() == 0)
+                        || (!areTold && message instanceof BatchMessage.Tell)));
     await(() -> standby.status().state() == MirrorStatus.State.FOLLOWING, standby);
     primary.nodes().forEach(Host::powerLoss);
 

@@ -110,7 +110,8 @@ public sealed interface Note
     public List<JobView> asRecords() {
       return batches.stream()
           .flatMap(each -> each.asJobs().stream())
-          .map(part -> JobView.ofDebt(new JobKey(JobKey.hashOf(part.id()), 0), part, PartEnd.COMPLETED))
+          .map(part ->
+              JobView.ofDebt(new JobKey(JobKey.hashOf(part.id()), 0), part, PartEnd.COMPLETED))
           .toList();
     }
   }
