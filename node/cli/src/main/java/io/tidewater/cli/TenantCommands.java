@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -65,17 +66,7 @@ final class TenantCommands {
 
   @Command(name = "top", header = "Show the tenants with most jobs waiting.")
   static final class Top extends ClientCommand {
-    @Option(
-        names = {"-q", "--queue"},
-        paramLabel = "NAME",
-        description = "Only this queue.")
-    private @Nullable String queue;
-
-    @Option(
-        names = {"-t", "--type"},
-        paramLabel = "NAME",
-        description = "Only this type.")
-    private @Nullable String type;
+    @Mixin private final TypeFilter filter = new TypeFilter();
 
     @Option(
         names = "--failing",
@@ -87,12 +78,7 @@ final class TenantCommands {
 
     @Override
     boolean run(Tidewater client) {
-      var query =
-          new TenantQuery(
-              SelectionOptions.nameOrAll("--queue", queue),
-              SelectionOptions.nameOrAll("--type", type),
-              limit,
-              failing);
+      var query = new TenantQuery(filter.queueOrAll(), filter.typeOrAll(), limit, failing);
       List<TenantCount> tenants = client.admin().topTenants(query);
       ClusterMap map = client.admin().topology().map();
       output.print(TenantForms.ofTop(tenants, map), tableOf(tenants, map));
@@ -102,16 +88,11 @@ final class TenantCommands {
 
   @Command(name = "list", header = "List the tenants that are paused or have a limit.")
   static final class ListLimited extends ClientCommand {
-    @Option(
-        names = {"-q", "--queue"},
-        paramLabel = "NAME",
-        description = "Only this queue.")
-    private @Nullable String queue;
+    @Mixin private final QueueFilter filter = new QueueFilter();
 
     @Override
     boolean run(Tidewater client) {
-      Map<TypeName, Policy> limited =
-          client.admin().limitedTenants(SelectionOptions.nameOrAll("--queue", queue));
+      Map<TypeName, Policy> limited = client.admin().limitedTenants(filter.queueOrAll());
       Table table = new Table("QUEUE", "TENANT", "LIMITS");
       limited.forEach((name, policy) ->
           table.add(name.queue(), Objects.requireNonNull(name.tenant()), describe(policy)));
