@@ -384,7 +384,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A poller that did not name its queues was charged for another dispatcher's job](poller-without-header.md)
 - [After a graceful restart, polls waited at the wrong dispatcher](polls-stranded-after-restart.md)
 - [A node with all its connections taken failed its liveness probe](probes-refused-at-connection-limit.md)
-- [After a forced promotion, a batch can await a part that has ended](promoted-batch-awaits-ended-part.md)
+- [After a forced promotion, a batch could await a part that had ended](promoted-batch-awaits-ended-part.md)
 - [A forced promotion lost messages that had moved to their dead-letter queue](promotion-loses-moved-message.md)
 - [A purge by time removed a payload that came after the cutoff](purge-by-time-takes-newer.md)
 - [A purge, redrive or listing that spanned a salvage ended early](purge-ends-early-at-salvage.md)
@@ -563,6 +563,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [After the quota was lowered, enqueues never resumed](smaller-quota-never-resumes.md)
 - [A restart with a smaller quota stopped all draining](smaller-quota-stops-draining.md)
 - [A few snoozes backed a healthy type off](snoozes-back-off-type.md)
+- [A sound backup could say that it had stood still for ten minutes](sound-backup-said-it-stood-still.md)
 - [A Java worker that failed one type was no longer spared it, if its peers' jobs took seconds](spared-java-worker-burns-backlog.md)
 - [A spared worker that is left alone holds up good jobs](spared-lone-worker-holds-good-jobs.md)
 - [Broken pollers' idle slots pass for the reserve](spared-pollers-pass-for-reserve.md)
