@@ -223,17 +223,19 @@ final class Scripts implements Door {
     }
     List<CompletableFuture<Answer>> calls = new ArrayList<>();
     for (String type : Grammar.TYPES) {
-      Call.Filter all = new Call.Filter(null, type, null, null, 0, nowNanos() / 1_000_000);
-      calls.add(send(new Call.Bulk(Call.Sweep.PURGE, all, false)));
-      calls.add(
-          calls
-              .getLast()
-              .thenCompose(_ -> send(new Call.Bulk(Call.Sweep.DELETE_DEAD, all, false))));
+      calls.add(removeSoFar(Call.Sweep.PURGE, type));
+      // A job that dies while the purge is on its way must be within the deletion's time.
+      calls.add(calls.getLast().thenCompose(_ -> removeSoFar(Call.Sweep.DELETE_DEAD, type)));
     }
     CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .thenRun(() -> {
           tidied = calls.stream().allMatch(call -> call.join().equals(new Answer.Count(0)));
           world.afterMillis(tidied ? 10 * TIDY_MILLIS : TIDY_MILLIS, this::tidy);
         });
+  }
+
+  private CompletableFuture<Answer> removeSoFar(Call.Sweep sweep, String type) {
+    var all = new Call.Filter(null, type, null, null, 0, nowNanos() / 1_000_000);
+    return send(new Call.Bulk(sweep, all, false));
   }
 }
