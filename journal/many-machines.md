@@ -1,6 +1,7 @@
-# Ten times the load, and calm faults: the second answer
+# Ten times the load, and calm faults
 
-**Both aims are missed.** On quiet machines a fault costs healthy jobs 1 to 20 s, where the aim is 3, and placing work by room made the worst cases worse. Forty-eight servers again gave way at 180,000 jobs/s.
+**Both aims are missed, and no run that was checked off lost a job.** On quiet machines a fault costs healthy jobs 1 to 20 s, where the aim is 3. Where neighbours take half of some machines it costs up to two minutes.
+Forty-eight servers keep up with 180,000 jobs/s. Offered 450,000, they save nearly all and finish about half.
 
 ## The questions
 
@@ -46,8 +47,25 @@ Where the time went there, as computing, sending, on disk, stolen and idle, in p
 | Packets that a server sent a second, while the database was slow | 4,296 | 3,483 |
 
 - **The collapse that we had seen in a cut was mostly the machines.** Nearly the same code that made jobs wait six minutes on noisy machines made them wait 9 and 12 s on these.
-- **Moves made their own trouble.** As the zone came back and caught up, eight nodes were called short within 6 s, and seats were passed from node to node for over 10 s. That is when the 15.9 s fell. [The rules were changed afterwards](room.md), and have not run on many machines.
+- **Moves made their own trouble.** As the zone came back and caught up, eight nodes were called short within 6 s, and seats were passed from node to node for over 10 s. That is when the 15.9 s fell. [The rules were changed afterwards](room.md), and are compared below.
 - **Payloads were still put off** 306 times against 356 on the first machines, though a writer's wait for a core no longer counts.
+
+### With and without giving up roles
+
+On a third set of machines, 2f13388d ran in turn with a copy of itself in which no node gives up a role (`RoomPlan` finds no holder short). Each run took 165 s: the database slow from 40 s, and a zone cut off from 70 to 110 s.
+These machines were noisy. The bare program's p99 was 17 to 158 ms by team. The figures are the longest wait of a healthy job that started in each phase, in seconds, from the generators' logs.
+
+| Run, in order | Gives up roles | Before the cut | In it | After it | Stolen before the cut: mean; worst server, % | Checked off |
+|---|---|---|---|---|---|---|
+| 1 | No | 9.2 | 39 | 86 | 11; 54 | None lost |
+| 2 | Yes | 10.3 | 16 | 12 | 13; 61 | None lost |
+| 3 | Yes | 0.9 | 10 | 4.1 | 9; 43 | None lost |
+| 4 | No | 25 | 47 | 116 | 10; 44 | No |
+| 5 | No | 5.0 | 39 | 92 | 8; 46 | No |
+| 6 | Yes | 3.6 | 40 | 87 | 20; 59 | None lost |
+
+**Giving up roles stays.** The worst waits were 16, 10 and 87 s with it, and 86, 116 and 92 without. Without it, a starved server kept its leads and had 2 or 3% idle through the cut. Run 6 shows its limit: with a fifth of all CPU stolen, two or three servers were full at once.
+Runs 4 and 5 still had a few jobs starting when their 40 s of drain ended, and our schedule stopped the servers during the look-ups for the rest.
 
 ## Six servers of four cores
 
@@ -78,6 +96,25 @@ Six do not pass, so bb611cae was offered only 250,000 jobs/s, for 30,000 workers
 
 **The run failed, and was not checked off.** Some servers lost 60% of their cores to neighbours. Healthy jobs waited 10 s at 100,000 jobs/s, and over four minutes by the end, with millions unfinished.
 Several generators lost 30 to 49% of their cores too, so the workers were part of the limit. One ran out of open files as it wrote its records, and without that part there can be no merge.
+
+### Checked off
+
+2f13388d ran twice on other machines, with 24 generators of eight cores for 30,000 workers. In each run the database was slow for a while, and a server was killed for 15 s. **Every job was checked off, and none was lost.**
+Both runs are void as timings: the generators lost 22 to 56% of their CPU to neighbours, and lagged by 9 and 129 ms at p99. Where a row spans several windows, each latency is from the worst.
+
+| Offered, jobs/s | Saved a second | Enqueue p50; p99 | Healthy wait p99; longest | Computing, sending, on disk, stolen, idle, % |
+|---|---|---|---|---|
+| 100,000 | 100,000 | 14; 302 ms | 0.2; 14 s | 11, 23, 2, 16, 47 |
+| 180,000 | 179,000 | 17; 534 ms | 0.3; 3.6 s | 13, 32, 2, 12, 41 |
+| 250,000 | 244,000 | 66 ms; 4.3 s | 11; 72 s | 24, 37, 1, 15, 23 |
+| 250,000, slow database and a kill | 243,000 | 104 ms; 4.7 s | 42; 72 s | 27, 38, 1, 11, 23 |
+| The second run: 450,000 | 437,000 | 0.8; 15 s | 279; 315 s | 33, 40, 0, 13, 13 |
+| 450,000, slow database and a kill | 418,000 | 0.7; 194 s | 261; 300 s | 28, 43, 1, 12, 16 |
+
+The first run saved 30,664,028 jobs, and 13 ran again. The second saved 94,578,264, and 1,115,803 ran again. It had 40.6 million waiting at its end. Most of them had run 50 s later, and the last after about 160 s. The cluster then had no unfinished job.
+The merges took 28 s and under 100 s. That the earlier 48 gave way at 180,000 and these did not may be the machines or the eight more generators.
+
+**The roofline.** At 180,000 a second a server spent 1.8 cores on 3,700 jobs/s, of which 0.85 was its own process. So ten times the load needs about 4.5 of its 4 cores at that cost, of which neighbours leave it 3.5. Larger batches brought 9,100 jobs/s down to 2.9 cores, but only by waiting.
 
 ## What stands in the way
 

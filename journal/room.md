@@ -88,7 +88,7 @@ The eight-minute incident ran once with 078c51e7 and once with the first version
 | Room, first version | 141; 3,829 | 460; 5,497 | 251; 2,382 | 382; 5,056 | 727; 2,840 | 75; 905 | 125; 1,360 |
 
 **That missed the aim of 3 s three times.** The 3.8 s began before any move, and ended with one. But the planner moved roles within the first seconds of the kill and of the cut, and other moves of seats were followed by waits of 1 to 2 s.
-Several leads went home after 9 s, and one left at 79% with a lag of 2 ms. So a node is now short at 80% and not 75, gives up nothing for 6 s after any gain, and rests for 30 s. **Those rules have not run on real machines.**
+Several leads went home after 9 s, and one left at 79% with a lag of 2 ms. So a node is now short at 80% and not 75, gives up nothing for 6 s after any gain, and rests for 30 s. [Those rules helped on noisy machines](many-machines.md#with-and-without-giving-up-roles).
 
 ## Copies and splits
 
@@ -149,7 +149,7 @@ But seed 1 of three nodes then ends with a p99 of 25 ms, where it has 23 without
 With the patch all three nodes got those, and without it only one. A gap of 2 s between such probes passed, but only as the test then found a lower rate to be within its limits. Make those probes cheaper first, and then apply the patch.
 
 The rules on giving up roles are also meant for 27 real servers. When a zone returned there, nine nodes were short within 5 s and gave seats to each other, just before the zone took them back. Healthy jobs waited up to 16 s.
-Earlier in that run, two nodes passed a role on 6 s after they had taken one. **None of these changes has run on real machines.** They do not explain that run's wait of 20 s during the cut, in which only two nodes gave anything up.
+Earlier in that run, two nodes passed a role on 6 s after they had taken one. These changes do not explain that run's wait of 20 s during the cut, in which only two nodes gave anything up.
 A starved node now waits up to 30 s for relief after a return or a change of control leader. With 30 s in place of the 15, a shard that is too much for any node took longer to come to rest.
 
 ## What is left
