@@ -19,7 +19,10 @@
 - Reading turned up a hole that one token could use: on the native port, two connections that read slowly held a small node's eight turns for look-ups, cancels and listings. Those replies are already encoded when they prove slow, so they have spare turns and no file (`LargeReplies`).
   A holder that leaves its reply unread for 100 ms while another token waits is closed. Its token then gets no spare turn for a minute, so slow ones do not evict each other for ever. Each slow token can thus cost the others 100 ms of one turn a minute.
 
-The file can now pass its limit by 36 MiB a token. None of this was tried on real processes.
+The file can now pass its limit by 36 MiB a token.
+
+Only the native frames were tried on a real process, once: a node of 480 MB with no tokens, where 60 loopback hosts each sent a frame of 4 MB at 260 KB a second. Three `tidewater enqueue`s of 1 MB then took 1.05 to 1.17 s, as one did alone, and the file went with the senders.
+On 0.4.0 the first had no answer within its 12 s, and the next two, as the slow senders were ending, took under a second.
 
 **What is left.** Where the temporary directory is full or cannot be written, more slow tokens than turns still hold up large requests. With under 400 MB of heap as well, one token's huge body holds up another's.
 Closing slow senders would end that, but honest ones would then fail for lack of memory in an overload, which an enqueue must never do. The data directory's room is promised to jobs.
