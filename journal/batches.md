@@ -69,7 +69,7 @@ Four bugs were planted, and at first eight seeds caught only one. Each miss was 
 | Few batches were under way | Forty begin just before the backup |
 | No part seemed to complete while it was hot, as all were delayed | Some wait under a pause instead |
 
-Eight seeds now catch the four 8, 7, 1 and 1 times.
+Eight seeds now catch the four 8, 7, 1 and 1 times. With no planted bug, 179 fresh seeds passed at 49e982178.
 
 A follow-up that is made, dies and is redriven within one backup is taken whatever its step, so it can still be there beside that step.
 

@@ -66,6 +66,8 @@ Ten bugs were planted, and are in `rigs/simulator/mutants`. The seeds caught nin
 The last two of those are the counterexample above, tentative records that stay and a delta that is taken for a snapshot, and both showed as a hole in an order key.
 Sixty seeds missed a standby that lacks the completions which are owed in notes. `StandbyTest` has that case.
 
+No fresh seed has failed since: 885 at 2f13388d4, and 311 at 49e982178, whose load has parts that fail and backups.
+
 Once, HTTP clients were recorded on two real clusters of three nodes, with order keys, chains and batches. A node was killed every 8 s, on each side in turn, and after the sixth the whole primary.
 Of 4,851 saved jobs, 82 were within the lag. No other was lost or ran again after its completion, no key had a hole, and no batch ended early.
 
