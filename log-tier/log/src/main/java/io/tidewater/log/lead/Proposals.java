@@ -1,6 +1,8 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
+import io.tidewater.log.lead.batches.CompletedParts;
+import io.tidewater.log.lead.batches.PartDebts;
 import io.tidewater.log.lead.order.Fronts;
 import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.Blocked;
@@ -124,7 +126,7 @@ public final class Proposals {
   final Activity.Mean commitTime = new Activity.Mean();
 
   /** The records whose debts have been applied, until {@link PartDebts} takes them. */
-  final SequenceBits newDebts = new SequenceBits();
+  public final SequenceBits newDebts = new SequenceBits();
 
   private final Group group;
   private final Clock clock;
@@ -211,11 +213,11 @@ public final class Proposals {
   }
 
   /** Likewise, for a change that rests on no job's status. */
-  void beginChange() {
+  public void beginChange() {
     sealIfFull();
   }
 
-  void addToChange(Job job, @Nullable JobState first) {
+  public void addToChange(Job job, @Nullable JobState first) {
     if (OrderedId.isOne(job.id()) && (first == null || first instanceof Waiting)) {
       addToLine(job.withSequence(orderSequenceOf(job)), (Waiting) first);
     } else {
@@ -286,7 +288,7 @@ public final class Proposals {
   }
 
   /** Adds the record for a further block of a batch, which is no job. Returns its number. */
-  long addBlock(String id, TypeName name, PartBlock block) {
+  public long addBlock(String id, TypeName name, PartBlock block) {
     long now = clock.wallMillis();
     Job empty =
         new Job(id, name.queue(), name.type(), now, now, Map.of(), new byte[0])
@@ -392,7 +394,7 @@ public final class Proposals {
   }
 
   /** It commits with the change before it. */
-  void setFacts(JobRef job, BatchFacts facts) {
+  public void setFacts(JobRef job, BatchFacts facts) {
     addStatus(job.with(job.statusOrInitial().with(facts)));
   }
 
@@ -430,13 +432,13 @@ public final class Proposals {
   }
 
   /** Its batches have confirmed all of it. */
-  void forget(Note.EndsOwed row) {
+  public void forget(Note.EndsOwed row) {
     completedParts.forget(row);
     note(Note.EndsOwed.none(row.number()));
   }
 
   /** Whether any completion that is logged so, or is about to be, is not yet confirmed. */
-  boolean owesCompletions() {
+  public boolean owesCompletions() {
     return completedParts.hasAny();
   }
 

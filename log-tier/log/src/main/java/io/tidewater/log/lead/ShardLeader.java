@@ -12,6 +12,10 @@ import io.tidewater.log.lead.admission.Resends;
 import io.tidewater.log.lead.admission.Schedules;
 import io.tidewater.log.lead.admission.SqsRetries;
 import io.tidewater.log.lead.admission.TickListing;
+import io.tidewater.log.lead.batches.BatchCounts;
+import io.tidewater.log.lead.batches.EndHolds;
+import io.tidewater.log.lead.batches.NotedDebts;
+import io.tidewater.log.lead.batches.PartDebts;
 import io.tidewater.log.lead.bulk.BatchSweeps;
 import io.tidewater.log.lead.bulk.Bounds;
 import io.tidewater.log.lead.bulk.BulkCalls;
@@ -142,9 +146,6 @@ public final class ShardLeader implements Issuer.Host {
     default long enforceMap(long version) {
       return version;
     }
-
-    /** The job must not start as a dispatcher may have it. */
-    default void withdraw(JobRef job) {}
 
     /** Asks dispatchers to return the jobs that they have not started. */
     void recallBuffered();

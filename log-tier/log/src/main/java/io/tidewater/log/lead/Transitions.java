@@ -1,5 +1,6 @@
 package io.tidewater.log.lead;
 
+import io.tidewater.log.lead.batches.FinalJobs;
 import io.tidewater.log.lead.limits.FormatFourSlots;
 import io.tidewater.log.lead.stats.Counters;
 import io.tidewater.log.life.Decision;
@@ -121,7 +122,7 @@ public final class Transitions {
   }
 
   /** For a record that is of no use here, even if it owes its batch an end. */
-  void discard(JobRef found) {
+  public void discard(JobRef found) {
     JobRef record = proposals.current(found);
     if (record != null) {
       propose(record, decide(record, new Discard()), null, record.facts().owing(null));
@@ -129,7 +130,7 @@ public final class Transitions {
   }
 
   /** The part's batch has counted what it owed. */
-  void clearDebt(JobRef part) {
+  public void clearDebt(JobRef part) {
     if (part.state() instanceof Owing) {
       discard(part);
     } else {
@@ -142,7 +143,7 @@ public final class Transitions {
    * Gives a final job its batch's new state, and makes it due or dead if all parts have ended. It
    * commits with the change before it.
    */
-  void count(JobRef job, BatchFacts facts) {
+  public void count(JobRef job, BatchFacts facts) {
     BatchState state = Objects.requireNonNull(facts.state());
     Decision decision =
         state.progress().hasEnded()

@@ -1,9 +1,9 @@
 package io.tidewater.log.lead.imports;
 
-import io.tidewater.log.lead.FinalJobs;
 import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.lead.Transitions;
+import io.tidewater.log.lead.batches.FinalJobs;
 import io.tidewater.log.life.JobEvent.Displace;
 import io.tidewater.log.life.JobEvent.Mend;
 import io.tidewater.log.life.JobEvent.Supersede;

@@ -1,6 +1,7 @@
-package io.tidewater.log.lead;
+package io.tidewater.log.lead.batches;
 
 import io.tidewater.log.batch.PartBits;
+import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.life.JobState;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.protocol.Clock;
@@ -42,7 +43,7 @@ public record FinalJobs(Proposals proposals, Clock clock) {
   }
 
   /** What a redriven job takes over from its letter. */
-  BatchFacts afterRedrive(JobRef letter, Batch batch) {
+  public BatchFacts afterRedrive(JobRef letter, Batch batch) {
     BatchState state =
         Objects.requireNonNullElseGet(letter.facts().state(), () -> BatchState.of(batch));
     return new BatchFacts(
@@ -85,7 +86,7 @@ public record FinalJobs(Proposals proposals, Clock clock) {
     }
   }
 
-  JobRef added(Job job) {
+  public JobRef added(Job job) {
     return Objects.requireNonNull(proposals.addedWithId(job.queue(), job.id()));
   }
 }

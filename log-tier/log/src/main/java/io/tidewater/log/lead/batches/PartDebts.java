@@ -1,7 +1,10 @@
-package io.tidewater.log.lead;
+package io.tidewater.log.lead.batches;
 
 import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.batch.Teller;
+import io.tidewater.log.lead.HashRange;
+import io.tidewater.log.lead.Proposals;
+import io.tidewater.log.lead.Transitions;
 import io.tidewater.log.life.JobState.Owing;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.SequenceBits;
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * batch has confirmed it. So a debt goes wherever a job would, and memory has only a bit for it.
  * One that a standby cluster still needs stays longer, but without its payload.
  */
-final class PartDebts {
+public final class PartDebts {
   private static final int DEBTS_PER_ROUND = 4_096;
 
   /** Between two questions about the debts that stay for a standby, unless the last freed some. */
@@ -89,7 +92,7 @@ final class PartDebts {
   private long askAtMillis = Long.MIN_VALUE;
   private boolean reading;
 
-  PartDebts(
+  public PartDebts(
       ShardStore store,
       Proposals proposals,
       Transitions transitions,
@@ -107,7 +110,7 @@ final class PartDebts {
     reads = new StoreReads(store).promptly();
   }
 
-  void tick() {
+  public void tick() {
     if (listedBelow < Long.MAX_VALUE) {
       long[] inherited =
           new Sequences(store)
@@ -126,7 +129,7 @@ final class PartDebts {
     LongStream.of(holds.released(DEBTS_PER_ROUND)).forEach(unanswered::add);
   }
 
-  void flush() {
+  public void flush() {
     if (!counted.isEmpty()) {
       clear(List.copyOf(counted));
       counted.clear();

@@ -1,7 +1,8 @@
-package io.tidewater.log.lead;
+package io.tidewater.log.lead.batches;
 
 import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.batch.Teller;
+import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Note.EndsOwed;
 import io.tidewater.protocol.batch.BatchHandle;
@@ -15,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Tells batches of the completions that the shard has logged as {@link EndsOwed}. */
-final class NotedDebts {
+public final class NotedDebts {
   /** A row that has been told, and its batches that have yet to confirm it. */
   private record Told(EndsOwed row, Map<BatchHandle, long[]> left, long atMillis) {}
 
@@ -26,14 +27,14 @@ final class NotedDebts {
   private final Map<Long, Told> told = new HashMap<>();
   private long roundAtMillis = Long.MIN_VALUE;
 
-  NotedDebts(ShardStore store, Proposals proposals, PartDebts debts, Teller teller) {
+  public NotedDebts(ShardStore store, Proposals proposals, PartDebts debts, Teller teller) {
     this.store = store;
     this.proposals = proposals;
     this.debts = debts;
     this.teller = teller;
   }
 
-  void flush() {
+  public void flush() {
     if ((!proposals.owesCompletions() && told.isEmpty()) || store.nowMillis() < roundAtMillis) {
       return;
     }

@@ -1,10 +1,15 @@
-package io.tidewater.log.lead;
+package io.tidewater.log.lead.batches;
 
 import io.tidewater.log.batch.BatchMessage;
 import io.tidewater.log.batch.BatchMessage.Ends;
 import io.tidewater.log.batch.BatchMessage.Tell;
 import io.tidewater.log.batch.PartBits;
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.lead.CurrentJob;
+import io.tidewater.log.lead.HashRange;
+import io.tidewater.log.lead.Lookups;
+import io.tidewater.log.lead.Proposals;
+import io.tidewater.log.lead.Transitions;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
@@ -40,7 +45,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the batches whose final jobs are on this shard: counts their parts, and closes them. */
-final class BatchCounts {
+public final class BatchCounts {
   /** Their senders repeat the rest. */
   private static final int WAITING_MAX = 256;
 
@@ -67,7 +72,7 @@ final class BatchCounts {
   private final ArrayDeque<Heard> waiting = new ArrayDeque<>();
   private boolean reading;
 
-  BatchCounts(
+  public BatchCounts(
       ShardStore store,
       Proposals proposals,
       Transitions transitions,
@@ -89,14 +94,14 @@ final class BatchCounts {
     reads = new StoreReads(store);
   }
 
-  void receive(int from, Tell message) {
+  public void receive(int from, Tell message) {
     if (waiting.size() < WAITING_MAX) {
       waiting.add(new Heard(from, message));
     }
   }
 
   /** It needs no room in the quota, or a full cluster could not drain its batches. */
-  void flush() {
+  public void flush() {
     if (reading || waiting.isEmpty() || !proposals.hasRoomForJobs() || store.isBehindOnErrors()) {
       return;
     }
@@ -239,7 +244,7 @@ final class BatchCounts {
     return new PartBits(found.state.round(), blocks);
   }
 
-  void lookUp(Call call, ShardRequest.FindBatch request) {
+  public void lookUp(Call call, ShardRequest.FindBatch request) {
     serve(
         call,
         request.batch(),
@@ -248,7 +253,7 @@ final class BatchCounts {
                 call, List.of(new CurrentJob(found.job, found.job)), found.id, new byte[0]));
   }
 
-  void close(Call call, ShardRequest.CloseBatch request) {
+  public void close(Call call, ShardRequest.CloseBatch request) {
     String problem = Awaits.checkLateCount(request.parts());
     if (problem != null) {
       call.reply(new Refusal.Rejected(call.id(), "invalid", problem));

@@ -1,4 +1,4 @@
-package io.tidewater.log.lead;
+package io.tidewater.log.lead.batches;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * debts in their statuses instead, as those do that end otherwise. So do all while there is a
  * standby, for which a debt may have to stay long, and go with its part's range in a split.
  */
-final class CompletedParts {
+public final class CompletedParts {
   /** About what each takes in memory. */
   private static final int PART_BYTES = Long.BYTES;
 
@@ -35,14 +35,14 @@ final class CompletedParts {
   private long bytes;
 
   /** {@code notes} are the leader's own. */
-  CompletedParts(ShardStore store, ShardTables notes) {
+  public CompletedParts(ShardStore store, ShardTables notes) {
     this.store = store;
     this.notes = notes;
     notes.endsOwed().forEach(row -> bytes += bytesOf(row));
   }
 
   /** Returns about how many bytes it adds to the entry, or 0 if it cannot take the part. */
-  int tryAdd(JobRef part) {
+  public int tryAdd(JobRef part) {
     if (bytes >= store.storage().fileBytesMax() / 32
         || notes.holdsEnds()
         || notes.hasStandby()
@@ -62,7 +62,7 @@ final class CompletedParts {
   }
 
   /** For the entry that is being sealed. Null if it has completed none. */
-  @Nullable EndsOwed take() {
+  public @Nullable EndsOwed take() {
     if (gathered.isEmpty()) {
       return null;
     }
@@ -74,7 +74,7 @@ final class CompletedParts {
   }
 
   /** The row has left the table. */
-  void forget(EndsOwed row) {
+  public void forget(EndsOwed row) {
     bytes -= bytesOf(row);
   }
 
@@ -84,7 +84,7 @@ final class CompletedParts {
         .sum();
   }
 
-  boolean hasAny() {
+  public boolean hasAny() {
     return bytes > 0;
   }
 }

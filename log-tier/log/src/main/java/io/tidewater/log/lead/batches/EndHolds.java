@@ -1,6 +1,8 @@
-package io.tidewater.log.lead;
+package io.tidewater.log.lead.batches;
 
 import io.tidewater.log.lead.Calls.Call;
+import io.tidewater.log.lead.HashRange;
+import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.store.SequenceBits;
 import io.tidewater.log.store.entry.Note.EndsHeld;
 import io.tidewater.protocol.Clock;
@@ -16,7 +18,7 @@ import java.util.List;
  * Chains' steps are kept in the same way, as their records tell the backup which follow-ups to
  * take.
  */
-final class EndHolds {
+public final class EndHolds {
   private final Proposals proposals;
   private final HashRange hashRange;
   private final Clock clock;
@@ -27,14 +29,14 @@ final class EndHolds {
   /** An export lacks the {@link Note.EndsOwed}, so a hold begins only once those are confirmed. */
   private final List<Runnable> beginning = new ArrayList<>();
 
-  EndHolds(Proposals proposals, HashRange hashRange, Clock clock) {
+  public EndHolds(Proposals proposals, HashRange hashRange, Clock clock) {
     this.proposals = proposals;
     this.hashRange = hashRange;
     this.clock = clock;
   }
 
   /** A closed cluster confirms no debt, so nothing is gained by waiting there. */
-  void serve(Call call, ShardRequest.HoldEnds request, boolean isClosed) {
+  public void serve(Call call, ShardRequest.HoldEnds request, boolean isClosed) {
     if (!hashRange.serves(request.firstHash())) {
       call.redirect();
       return;
@@ -77,7 +79,7 @@ final class EndHolds {
     return kept.isEmpty() || proposals.notes().holdsEnds() ? new long[0] : kept.take(count);
   }
 
-  void tick() {
+  public void tick() {
     if (!beginning.isEmpty() && !proposals.owesCompletions()) {
       beginning.forEach(Runnable::run);
       beginning.clear();
