@@ -91,6 +91,9 @@ final class FailureDetector {
               beats.getFirst().renewal();
           default -> null;
         };
+    if (message instanceof RelayMessage.Opened) {
+      lossyLinks.opened(node);
+    }
     if (renewal != null && node != platform.self()) {
       lossyLinks.heard(node, renewal.sentAtMillis(), nowMillis());
     }

@@ -22,10 +22,11 @@ final class LossyLinks {
   private static final long STALLS_FORGOTTEN_MILLIS = 10_000;
   private static final long AVOID_MILLIS = 30_000;
   private static final long NEVER = Long.MIN_VALUE / 2;
+  private static final long UNKNOWN_TRANSIT = Long.MAX_VALUE / 2;
 
   private static final class Link {
     /** Of the last message: its time on the way, plus the difference between the clocks. */
-    long transitMillis = Long.MAX_VALUE / 2;
+    long transitMillis = UNKNOWN_TRANSIT;
 
     int stalls;
     long stalledAtMillis = NEVER;
@@ -33,6 +34,11 @@ final class LossyLinks {
   }
 
   private final Map<Integer, Link> links = new HashMap<>();
+
+  /** A new session's dispatcher may have restarted, on a clock that has nothing of the last's. */
+  void opened(int node) {
+    links.computeIfAbsent(node, _ -> new Link()).transitMillis = UNKNOWN_TRANSIT;
+  }
 
   /** {@code nowMillis} must leave out this node's own hold-ups. */
   void heard(int node, long sentAtMillis, long nowMillis) {
