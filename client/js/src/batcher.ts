@@ -14,6 +14,9 @@ const BATCH_BYTES_MAX = 1 << 20;
 /** Jobs that have one of these values in common must keep their order. */
 const TIES = ['id', 'order_key', 'batch', 'after'];
 
+/** A whole ID includes its job's order key, and starts with that key's length in bytes. */
+const WHOLE_ID = /^~([0-9a-f]{2})[0-9a-f]{6}~(.+)/s;
+
 /** Jobs go one batch at a time, which keeps them in order. */
 const BATCHES_MAX = { jobs: 1, outcomes: 4 };
 
@@ -84,7 +87,7 @@ export class Batcher {
       item = {
         json,
         serial: ++this.#lastSerial,
-        ties: this.#fence ? TIES.flatMap((field) => (value as Record<string, unknown>)[field] ?? []) : [],
+        ties: this.#fence ? tiesOf(value as Record<string, unknown>) : [],
         deadline,
         mayBeDone: false,
         resendUntil: Infinity,
@@ -340,6 +343,13 @@ export class Batcher {
 }
 
 const bytesOf = (batch: Item[]): number => batch.reduce((sum, { json }) => sum + Buffer.byteLength(json) + 1, 0);
+
+function tiesOf(job: Record<string, unknown>): unknown[] {
+  const ties: unknown[] = TIES.flatMap((field) => job[field] ?? []);
+  const [, keyBytes, rest] = WHOLE_ID.exec(String(job.id)) ?? [];
+  if (keyBytes && rest) ties.push(Buffer.from(rest).toString('utf8', 0, Number.parseInt(keyBytes, 16)));
+  return ties;
+}
 
 function verdictOf(result: Result): Result | TidewaterError {
   const { status, code = status, message = status } = result;

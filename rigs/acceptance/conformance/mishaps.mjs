@@ -71,10 +71,11 @@ const cases = {
     await new Promise((resolve) => setTimeout(resolve, 200));
     await client.enqueue({ type: 't', queue });
   },
-  async passed() {
-    const first = client.enqueue({ type: 't', queue, id: 'first', orderKey: 'key' });
+  'passed-whole': () => cases.passed({ id: '~0a39c022~message-42~first' }),
+  async passed(names = { id: 'first', orderKey: 'message-42' }) {
+    const first = client.enqueue({ type: 't', queue, ...names });
     await new Promise((resolve) => setTimeout(resolve, 200));
-    const second = client.enqueue({ type: 't', queue, id: 'second', orderKey: 'key' });
+    const second = client.enqueue({ type: 't', queue, id: 'second', orderKey: 'message-42' });
     await Promise.all([first, second, client.enqueue({ type: 't', queue, id: 'other' })]);
   },
   async crowded() {

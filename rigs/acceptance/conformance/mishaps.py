@@ -74,10 +74,13 @@ match case:
         client.submit("t", queue=queue, id="stuck")
         threading.Event().wait(0.2)
         client.enqueue("t", queue=queue)
-    case "passed":
-        client.submit("t", queue=queue, id="first", order_key="key")
+    case "passed" | "passed-whole":
+        if case == "passed":
+            client.submit("t", queue=queue, id="first", order_key="message-42")
+        else:
+            client.submit("t", queue=queue, id="~0a39c022~message-42~first")
         threading.Event().wait(0.2)
-        client.submit("t", queue=queue, id="second", order_key="key")
+        client.submit("t", queue=queue, id="second", order_key="message-42")
         client.enqueue("t", queue=queue, id="other")
     case "crowded":
         for i in range(1500):

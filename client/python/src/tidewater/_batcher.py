@@ -3,6 +3,7 @@ from __future__ import annotations
 import json
 import logging
 import math
+import re
 import threading
 import time
 from collections import deque
@@ -28,6 +29,9 @@ ITEM_BYTES_MAX = (16 << 20) - 100
 
 # Jobs that have one of these values in common must keep their order.
 TIES = ("id", "order_key", "batch", "after")
+
+# A whole ID includes its job's order key, and starts with that key's length in bytes.
+WHOLE_ID = re.compile(r"~([0-9a-f]{2})[0-9a-f]{6}~(.+)", re.DOTALL)
 
 # Jobs go one batch at a time, which keeps them in order.
 SENDERS = {"jobs": 1, "outcomes": 2}
@@ -127,7 +131,7 @@ class Batcher:
         if len(text) > ITEM_BYTES_MAX:
             done(NotDone("invalid", "it does not fit in a request of 16 MiB; a payload may have 1 MiB"))
             return
-        ties = frozenset(str(value[field]) for field in TIES if self._fence and value.get(field) is not None)
+        ties = _ties_of(value) if self._fence else frozenset()
         with self._added:
             # A sender that waited for room would wait for itself.
             while self._open_bytes > BUFFER_BYTES_MAX and not isinstance(threading.current_thread(), _Sender):
@@ -411,6 +415,13 @@ class Batcher:
             kind = Unknown if item.may_be_done and verdict.code != "invalid" else NotDone
             return kind(verdict.code, verdict.message)
         return Unknown(verdict.code, verdict.message) if now >= item.deadline else None
+
+
+def _ties_of(job: Json) -> frozenset[str]:
+    ties = {str(job[field]) for field in TIES if job.get(field) is not None}
+    if whole := WHOLE_ID.match(str(job.get("id"))):
+        ties.add(whole[2].encode(errors="replace")[: int(whole[1], 16)].decode(errors="replace"))
+    return frozenset(ties)
 
 
 def _note_written(batch: list[_Item]) -> None:

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -290,8 +291,8 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"NODE", "PYTHON"})
-  void aHungJobThatOthersHavePassedIsStillSavedAndBeforeThoseOfItsKey(Client client)
+  @CsvSource({"NODE, passed", "PYTHON, passed", "NODE, passed-whole", "PYTHON, passed-whole"})
+  void aHungJobThatOthersHavePassedIsStillSavedAndBeforeThoseOfItsKey(Client client, String mishap)
       throws Exception {
     CountDownLatch passed = new CountDownLatch(1);
     List<String> bodies = new CopyOnWriteArrayList<>();
@@ -305,7 +306,7 @@ class HttpMishapsTest {
         passed.countDown();
         return reply;
       });
-      resultsOf(start(client, "passed", proxy.address()));
+      resultsOf(start(client, mishap, proxy.address()));
     }
     assertThat(bodies).hasSize(3).allMatch(body -> body.contains("saved"));
     assertThat(bodies.get(0)).contains("other").doesNotContain("second");
