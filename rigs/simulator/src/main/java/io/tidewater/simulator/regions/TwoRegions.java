@@ -11,7 +11,6 @@ import io.tidewater.simulator.regions.Shape.Ending;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 
 /** One seed's run: mirror a loaded cluster under faults, promote the standby, and audit it. */
@@ -153,13 +152,15 @@ public final class TwoRegions {
       returnPrimary();
     }
     audit.checkJobs(world, standby, shape);
-    OptionalLong lastTick =
-        ledger.standbyRuns().stream()
-            .filter(name -> name.kind() == Kind.TICK)
-            .mapToLong(Name::number)
-            .max();
-    Check.ONE_JOB_A_TICK.require(lastTick.isPresent(), () -> "no tick has run since");
-    audit.checkTicks(lastTick.orElseThrow());
+    Check.ONE_JOB_A_TICK.require(
+        ledger.standbyRuns().stream().anyMatch(name -> name.kind() == Kind.TICK),
+        () -> "no tick has run since");
+    audit.checkTicks(
+        ledger.entries().entrySet().stream()
+            .filter(each -> each.getKey().kind() == Kind.TICK && each.getValue().isDone())
+            .mapToLong(each -> each.getKey().number())
+            .max()
+            .orElseThrow());
     if (isPlanned) {
       String answer = primary.enqueue(Jobs.of(PROBE, 0, 0));
       Check.PLANNED_PROMOTION_LOSES_NOTHING.require(

@@ -38,7 +38,8 @@ class TimeSetBackTest {
     cluster.hosts.forEach(host -> host.jumpWallClock(-3_600_000));
     cluster.world.runFor(3_000);
     new Rules(cluster).closeFor(ClockSteps.NAME);
-    cluster.ask(1, new ControlRequest.AcceptClocks(1, false));
+    assertThat(cluster.ask(1, new ControlRequest.AcceptClocks(1, false)))
+        .isInstanceOf(ControlReply.Done.class);
     new Rules(cluster).closeFor(null);
     cluster.world.runFor(2_000);
   }
