@@ -553,6 +553,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A slow rate charged a start that no job used](slow-rate-counts-unused-start.md)
 - [A waiting look-up showed a finished job as unfinished](slow-read-ends-a-wait.md)
 - [A few slow workers got other queues' replies refused](slow-readers-refuse-other-pollers.md)
+- [A lease runs out while its renewal is being recorded](slow-renewal-loses-lease.md)
 - [Slow crash suspects clear slowly on a lone worker](slow-suspects-clear-slowly.md)
 - [Slow types delay healthy ones where they outnumber the slots](slow-types-outnumber-slots.md)
 - [A valid 1 MiB job stopped a node whose file system was small](small-disk-large-job.md)
