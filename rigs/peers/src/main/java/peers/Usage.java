@@ -21,7 +21,9 @@ record Usage(long cpuMicros, long rssBytes, long diskBytes) {
       pages += Long.parseLong(f[21]);
     }
     String device = Driver.exec("stat", "-c", "%Hd:%Ld", Driver.DATA.toString()).trim();
-    String[] disk = Files.readString(Path.of("/sys/dev/block", device, "stat")).trim().split("\\s+");
-    return new Usage(ticks * 10_000, pages * 4096, Long.parseLong(disk[6]) * 512);
+    Path counters = Path.of("/sys/dev/block", device, "stat");
+    // Data in memory has no device.
+    long sectors = Files.exists(counters) ? Long.parseLong(Files.readString(counters).trim().split("\\s+")[6]) : 0;
+    return new Usage(ticks * 10_000, pages * 4096, sectors * 512);
   }
 }
