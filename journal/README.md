@@ -123,7 +123,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | How is the beat set, and what do callers get who wait for each enqueue? | [waiting-callers](waiting-callers.md) |
 | Which packets can go, and when should the beat grow? | [beat-by-need](beat-by-need.md) |
 | How many packets does a job take? | [packets-of-a-job](packets-of-a-job.md) |
-| How does the main job compare with 0.4.0? | [figures-at-6bf87383](figures-at-6bf87383.md), [figures-at-a445ebd8](figures-at-a445ebd8.md) |
+| How does the main job compare with 0.4.0? | [closing-figures-0.5.0](closing-figures-0.5.0.md), [figures-at-6bf87383](figures-at-6bf87383.md), [figures-at-a445ebd8](figures-at-a445ebd8.md) |
 | What did each step of the fast path gain? | [fast-path-steps](fast-path-steps.md) |
 | Can the JDK's cache replace the warm-up? | [aot-cache](aot-cache.md) |
 | Why is a node slow when it has just started? | [cold-start](cold-start.md) |
