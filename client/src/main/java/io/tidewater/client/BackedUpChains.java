@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.MadeId;
 import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.batch.Beginnings;
@@ -46,7 +47,9 @@ public final class BackedUpChains implements Closeable {
           chosen.add(hasCompleted ? asWaiting(view) : view);
         }
       } else if (!hasCompleted) {
-        chosen.add(view);
+        if (!isIdOfPartThatCompletedLate(view)) {
+          chosen.add(view);
+        }
       } else if (isLate(view) && Beginnings.isOlderThanItsRecord(view.job())) {
         chosen.add(asWaiting(view));
       } else {
@@ -83,6 +86,14 @@ public final class BackedUpChains implements Closeable {
         && (view.isWhole() || (view.facts() != null && view.facts().isKeptStep()))
         && view.cause() != JobView.Cause.SALVAGED
         && !Beginnings.isOlderThanItsRecord(view.job());
+  }
+
+  /** Its batch may lack the count, and the remembered ID would keep the part from being resent. */
+  private boolean isIdOfPartThatCompletedLate(JobView view) {
+    return view.state() == JobView.State.REMEMBERED
+        && Lineage.OF_COMPLETION.equals(view.job().lineage())
+        && PartId.parse(view.job().id()) != null
+        && isLate(view);
   }
 
   private boolean isLate(JobView view) {

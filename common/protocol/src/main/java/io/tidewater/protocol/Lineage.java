@@ -11,4 +11,10 @@ import java.util.Map;
  * @param payload that of its present one
  * @param editedAtMillis by cluster, when {@code run_again} last replaced its payload there
  */
-public record Lineage(long firstMillis, long first, long payload, Map<Long, Long> editedAtMillis) {}
+public record Lineage(long firstMillis, long first, long payload, Map<Long, Long> editedAtMillis) {
+  /** Marks the stand-in of a completion, where earlier releases named its payload. */
+  public static final Lineage OF_COMPLETION = new Lineage(0, 0, 1, Map.of());
+
+  /** Marks the stand-in of a removal. */
+  public static final Lineage OF_REMOVAL = new Lineage(0, 0, 0, Map.of());
+}

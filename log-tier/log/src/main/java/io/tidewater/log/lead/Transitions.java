@@ -22,7 +22,6 @@ import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lifecycle;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
-import io.tidewater.log.store.entry.StandIns;
 import io.tidewater.log.store.finished.FinishedJobs;
 import io.tidewater.log.store.resend.RecentOutcomes;
 import io.tidewater.platform.Invariant;
@@ -33,6 +32,7 @@ import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Lineage;
 import io.tidewater.protocol.MadeId;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.TypeName;
@@ -129,6 +129,13 @@ public final class Transitions {
     }
   }
 
+  /** Adds a record that has only a part's ID, and owes its batch an end. */
+  public void addDebt(Job bare, PartEnd owed) {
+    proposals.beginChange();
+    proposals.addToChange(bare, new Owing());
+    proposals.setFacts(finalJobs.added(bare), BatchFacts.NONE.owing(owed));
+  }
+
   /** The part's batch has counted what it owed. */
   public void clearDebt(JobRef part) {
     if (part.state() instanceof Owing) {
@@ -181,7 +188,7 @@ public final class Transitions {
     Job standIn =
         record == null ? standInFor(job, id) : SqsMessage.namedLike(record, standInFor(job, id));
     propose(
-        job.job(), decision, decision.leavesStandIn() ? standIn.with(StandIns.OF_REMOVAL) : null);
+        job.job(), decision, decision.leavesStandIn() ? standIn.with(Lineage.OF_REMOVAL) : null);
     hideEarlierRecords(job, id, decision);
   }
 
@@ -197,7 +204,7 @@ public final class Transitions {
         decision,
         isWanted
             ? SqsMessage.namedLike(payload, standInFor(job, payload.id()))
-                .with(StandIns.OF_COMPLETION)
+                .with(Lineage.OF_COMPLETION)
             : null,
         facts);
     hideEarlierRecords(job, payload.id(), decision);

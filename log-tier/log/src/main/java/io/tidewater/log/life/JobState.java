@@ -266,7 +266,7 @@ public sealed interface JobState {
 
   /** It holds the ID, so that an enqueue is a duplicate. */
   record Remembered(long untilMillis, After after) implements StandIn {
-    /** What became of the job. Cluster format 4 and backups do not say. */
+    /** What became of the job. Cluster format 4, backups, salvages and SQS moves do not say. */
     public enum After {
       UNKNOWN,
       COMPLETION,

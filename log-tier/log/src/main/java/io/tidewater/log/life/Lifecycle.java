@@ -297,8 +297,9 @@ public final class Lifecycle {
   private Decision finish(Whole job, Run run, boolean dispatched, @Nullable Job successor) {
     boolean isLatest = run.is(job.lease()) || (run.fromHolder() && run.mayBeOpen(job));
     Ending otherRun = isLatest ? null : endingOf(job, dispatched);
-    StandIn standIn = remembered(nowMillis + policy.rememberMillis(), After.COMPLETION);
     // A job that is moved carries on, so nothing says that it has finished.
+    After after = successor == null ? After.COMPLETION : After.UNKNOWN;
+    StandIn standIn = remembered(nowMillis + policy.rememberMillis(), after);
     Epitaph epitaph = successor == null ? epitaphOf(job, run) : null;
     Decision decision =
         Decision.to(new Exit(otherRun, standIn, successor, epitaph)).counting(Count.COMPLETED);

@@ -337,7 +337,7 @@ final class OldStates {
         // It completed no earlier. An ID that was held for too long would swallow a new job.
         Long millis = topology.policyOf(job.queue(), job.type()).rememberMillis();
         long until = job.dueAtMillis() + Objects.requireNonNullElse(millis, 0L);
-        yield Status.of(new Remembered(until, Remembered.After.COMPLETION), job);
+        yield Status.of(new Remembered(until, Remembered.After.UNKNOWN), job);
       }
     };
   }

@@ -13,9 +13,11 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartId;
@@ -29,6 +31,7 @@ import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the seeded runs of two regions do not reach. */
 class StandbyTest {
@@ -164,6 +168,63 @@ class StandbyTest {
     assertThat(ledger.standbyRuns()).containsAnyElementsOf(finals);
   }
 
+  @Test
+  void aRememberedPartFromWithinTheLagCountsOnceItIsSentAgain() {
+    checkResentPartsCount(Outcome.Action.COMPLETE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "remembered-part-is-never-counted", withExceptions = AssertionError.class)
+  void aRememberedPartThatDiedWithinTheLagCountsOnceItIsSentAgain() {
+    checkResentPartsCount(Outcome.Action.FAIL_PERMANENTLY);
+  }
+
+  private void checkResentPartsCount(Outcome.Action end) {
+    Region standby = standbyWith(24 << 20);
+    primary.set(Jobs.typeOf(Kind.PART), Policy.EMPTY.withRemember(600_000L));
+    Map<Name, BatchHandle> batches = new LinkedHashMap<>();
+    for (int i = 0; i < 20; i++) {
+      var last = new Name(Kind.FINAL, i, 0);
+      batches.put(last, open(last, 1));
+    }
+    awaitCopy(standby);
+
+    primary.nodes().forEach(host -> host.program().withholdPagesOfFirstShard());
+    world.runFor(6_000);
+    batches.forEach((last, batch) -> saveParts(last, batch, 0));
+    for (LeaseToken lease : lease(batches.size(), standby)) {
+      primary.call(core -> core.report(Outcome.of(lease, end), Caller.PATIENT)).join();
+    }
+    world.runFor(5_000);
+    primary.nodes().forEach(Host::powerLoss);
+    standby.promote();
+    await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
+
+    List<String> answers = new ArrayList<>();
+    batches.forEach((last, batch) -> answers.add(standby.enqueue(partOf(last, batch, 0, 0))));
+    assertThat(answers).containsOnly("SAVED", "DUPLICATE");
+    var ledger = new Ledger();
+    var _ = new Workers(world, standby.clients().program(), ledger, /* isAtStandby= */ true);
+    await(() -> unfinishedIn(standby) == 0, standby);
+    assertThat(ledger.standbyRuns()).anyMatch(name -> name.kind() == Kind.FINAL);
+  }
+
+  @Test
+  void aRememberedPartThatWasMovedStaysDeadWhenItIsSentAgain() {
+    Region standby = standbyWith(24 << 20);
+    primary.set(Jobs.typeOf(Kind.PART), Policy.EMPTY.withRemember(600_000L));
+    var last = new Name(Kind.FINAL, 0, 0);
+    BatchHandle batch = open(last, 1);
+    saveParts(last, batch, 0);
+    moveAll(1, standby);
+    await(() -> lookUp(last).state() == JobView.State.DEAD, standby);
+
+    assertThat(primary.enqueue(partOf(last, batch, 0, 0))).isEqualTo("DUPLICATE");
+    world.runFor(2_000);
+
+    assertThat(Objects.requireNonNull(lookUp(last).job().batch()).progress().dead()).isOne();
+  }
+
   private List<Name> saveBatches(int count, int parts, int partBytes) {
     List<Name> finals =
         IntStream.range(0, count).mapToObj(batch -> new Name(Kind.FINAL, batch, 0)).toList();
@@ -183,9 +244,13 @@ class StandbyTest {
 
   private void saveParts(Name last, BatchHandle batch, int bytes) {
     for (int part = 0; part < batch.parts(); part++) {
-      var job = Jobs.of(new Name(Kind.PART, last.group(), part), 0, bytes);
-      assertThat(primary.enqueue(job.withId(PartId.of(batch.toString(), part)))).isEqualTo("SAVED");
+      assertThat(primary.enqueue(partOf(last, batch, part, bytes))).isEqualTo("SAVED");
     }
+  }
+
+  private static NewJob partOf(Name last, BatchHandle batch, int part, int bytes) {
+    return Jobs.of(new Name(Kind.PART, last.group(), part), 0, bytes)
+        .withId(PartId.of(batch.toString(), part));
   }
 
   private void drain(Region standby) {

@@ -12,6 +12,7 @@ import io.tidewater.log.lead.stats.Counters;
 import io.tidewater.log.life.Edits;
 import io.tidewater.log.life.JobEvent.Replace;
 import io.tidewater.log.life.JobState.Dead;
+import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.entry.JobRef;
@@ -30,8 +31,11 @@ import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.BatchState;
+import io.tidewater.protocol.batch.PartEnd;
+import io.tidewater.protocol.batch.PartId;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -252,6 +256,9 @@ public final class Admission {
       return resends.turnedDown(request, i, HELD_BY_DAMAGED);
     }
     if (existing != null) {
+      if (hasRoom) {
+        repeatCompletionOfPart(job, existing, now);
+      }
       return duplicate(next, i, CurrentJob.among(proposals, existing, sameId));
     }
     if (inDoubt || !hasRoom) {
@@ -340,6 +347,21 @@ public final class Admission {
             EnqueueResult.duplicateOf(job.queue(), holder.job().name().type()).withBatch(handle));
     sqsRetries.answered(next.request(), i, name);
     return name == null ? result : result.named(name);
+  }
+
+  /**
+   * A promoted standby may remember a part whose batch lacks its completion. The part cannot run
+   * again, so its duplicate has the batch count it. To count it twice does no harm.
+   */
+  private void repeatCompletionOfPart(NewJob job, JobRef holder, long now) {
+    if (holder.state() instanceof Remembered(_, Remembered.After after)
+        && after == Remembered.After.COMPLETION
+        && PartId.parse(job.id()) != null
+        // An unapplied record of the ID has a debt already, and a later one would hide it.
+        && proposals.addedWithId(job.queue(), job.id()) == null) {
+      var bare = new Job(job.id(), job.queue(), job.type(), now, now, Map.of(), new byte[0]);
+      transitions.addDebt(bare, PartEnd.COMPLETED);
+    }
   }
 
   /** A job keeps its place in line. */

@@ -17,7 +17,6 @@ import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
-import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.Beginnings;
 import io.tidewater.protocol.batch.PartEnd;
@@ -330,7 +329,7 @@ public final class PartDebts {
       return false;
     }
     // This comes first, as the two may fall into different entries.
-    add(bare, debt.owed);
+    transitions.addDebt(bare, debt.owed);
     transitions.discard(part);
     return true;
   }
@@ -341,7 +340,7 @@ public final class PartDebts {
     if (!parts.stream().allMatch(this::canAdd)) {
       return false;
     }
-    parts.forEach(part -> add(part, PartEnd.COMPLETED));
+    parts.forEach(part -> transitions.addDebt(part, PartEnd.COMPLETED));
     return true;
   }
 
@@ -349,11 +348,5 @@ public final class PartDebts {
   private boolean canAdd(Job bare) {
     return hashRange.serves(JobKey.hashOf(bare.id()))
         && proposals.addedWithId(bare.queue(), bare.id()) == null;
-  }
-
-  private void add(Job bare, PartEnd owed) {
-    proposals.beginChange();
-    proposals.addToChange(bare, new Owing());
-    proposals.setFacts(transitions.finalJobs().added(bare), BatchFacts.NONE.owing(owed));
   }
 }

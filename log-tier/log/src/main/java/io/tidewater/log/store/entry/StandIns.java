@@ -2,16 +2,9 @@ package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Lineage;
-import java.util.Map;
 
 /** Tells a stand-in's record from a job's, for when its status is lost. */
 public final class StandIns {
-  /** Marks the stand-in of a completion, where earlier releases named its payload. */
-  public static final Lineage OF_COMPLETION = new Lineage(0, 0, 1, Map.of());
-
-  /** Marks the stand-in of a removal. */
-  public static final Lineage OF_REMOVAL = new Lineage(0, 0, 0, Map.of());
-
   /** What a record is. */
   public enum Kind {
     JOB,
@@ -28,7 +21,7 @@ public final class StandIns {
       return Kind.JOB;
     }
     Lineage lineage = record.lineage();
-    if (OF_REMOVAL.equals(lineage)) {
+    if (Lineage.OF_REMOVAL.equals(lineage)) {
       return Kind.OF_REMOVAL;
     }
     if (record.expiresInMillis() != null

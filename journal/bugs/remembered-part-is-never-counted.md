@@ -1,0 +1,22 @@
+# After a promotion or a restore, a remembered part could not be counted
+
+**Found by** an independent record of clients on real nodes. One node of a standby with one copy was away for 26 s while batches got their parts slowly, and the primary was then lost.
+
+**How it showed.** The producer sent the work of the lag again, as the manual says. Some parts were `duplicate`, yet their final jobs went on awaiting them. A restore did the same to 36 of 200 batches whose parts were saved and completed during the backup. Both need `remember_ms` on the parts.
+
+**Cause.** An end is kept for a standby or a backup only if its part was saved before, since a later part can be sent again. But the part's shard was copied later than the final job's, and so brought the remembered ID, which turned that resend away.
+
+**Fix.** The duplicate of a part that is remembered as completed adds a debt, so its batch counts it. A backup does not say how a remembered job ended, so it leaves out the IDs of parts that completed while it ran.
+An SQS move counts as a death, but its stand-in said that it had completed. It no longer does, and nor does a salvaged one, which cannot tell the two apart.
+
+Keeping the end of every remembered part was turned down, as an outage of the standby would then fill the primary's disk.
+
+**Open.** The batch still awaits a part of the lag that these leave uncounted:
+
+- One that died, while its letter holds its ID. Redrive it. If the letter was deleted, or an SQS policy moved the part, send it again once `remember_ms` has passed.
+- One whose remembered ID came by a merge, such as of the old primary's last backup. So send the lag's work again before that merge.
+- One that is sent again while the disk is full. Send it once more.
+
+Only the first has been run.
+
+**Tests.** `BackedUpChainsTest`, and the three of `StandbyTest` that begin `aRememberedPart`. The one with a death is expected to fail.
