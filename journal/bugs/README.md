@@ -316,6 +316,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [`/metrics` said `no_workers` for every healthy queue that had a job](metrics-false-no-workers.md)
 - [`tidewater_jobs_running` lacked the leases that outlived their dispatcher](metrics-forget-running-jobs.md)
 - [A downstream that is mildly overloaded from the start passes for normal](mild-overload-passes-for-normal.md)
+- [`mirror status` names no cause for a shard with no leader](mirror-status-misleads.md)
 - [`6M` was six minutes, and `SUN-SUN/2` was every second day](misread-months-and-sundays.md)
 - [Deleting a schedule or limit that did not exist said "Deleted."](misspelt-schedule-reported-deleted.md)
 - [The model refuses a look-up between an extension and its stale resend](model-misses-look-up-inside-resent-extension.md)
@@ -432,6 +433,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A type on trial that had to wait held up all those behind it](refused-trial-blocks-others.md)
 - [A renewal was called stale, and yet kept its job from expiring](release-overtakes-renewal.md)
 - [A plain restore deleted a waiting job for a remembered ID](remembered-id-drops-job-in-restore.md)
+- [After a promotion or a restore, a remembered part could not be counted](remembered-part-is-never-counted.md)
 - [A removal did not wait for a damaged record](removal-ignores-damaged-record.md)
 - [`node remove` let a node go in the middle of its salvage](remove-abandons-salvage.md)
 - [A removed replica's log was reused under its last checkpoint](removed-replica-frees-log.md)
