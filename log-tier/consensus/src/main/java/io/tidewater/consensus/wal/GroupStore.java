@@ -8,6 +8,7 @@ import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.state.Position;
 import io.tidewater.consensus.state.TermEnds;
 import io.tidewater.platform.Invariant;
+import io.tidewater.platform.SetAside;
 import java.util.List;
 
 /**
@@ -22,6 +23,12 @@ public final class GroupStore {
   private final int group;
   private final EntryLog log = new EntryLog();
   private final TermEnds termEnds = new TermEnds();
+
+  /**
+   * Earlier releases cannot read term ends, and a node may go back to one until the format is
+   * raised. No shard starts before that, and the control group, which does, owes no payloads.
+   */
+  private boolean savesTermEnds;
 
   private long commit;
   private long applied;
@@ -113,6 +120,7 @@ public final class GroupStore {
   /** The log, which recovery has filled, is on disk. */
   void recovered(HardState saved, long savedCommit, long savedCheckpoint, List<Position> ends) {
     ends.forEach(termEnds::add);
+    savesTermEnds = !ends.isEmpty();
     hardState = saved;
     version++;
     written = log.last();
@@ -204,7 +212,7 @@ public final class GroupStore {
   }
 
   WalRecord stateRecord() {
-    List<Position> ends = termEnds.toList();
+    List<Position> ends = savesTermEnds ? termEnds.toList() : List.of();
     return new WalRecord(
         WalRecord.Type.STATE,
         Entry.Kind.NO_OP,
@@ -289,6 +297,7 @@ public final class GroupStore {
 
   /** The machine durably holds this place. Later entries are kept if they follow from it. */
   public void startFrom(Checkpoint checkpoint) {
+    savesTermEnds = group != SetAside.CONTROL_GROUP;
     long index = checkpoint.index();
     Position position = new Position(checkpoint.term(), index);
     if (!log.contains(position)) {

@@ -8,6 +8,7 @@ import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.HardState;
 import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.state.Position;
+import io.tidewater.platform.SetAside;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,21 @@ class GroupStoreTest {
 
     Replay replay = new Replay();
     replay.accept(store.stateRecord(), 0, 0);
-    assertThat(replay.toStore(1, 0).termEnds()).contains(new Position(5, 3));
+    GroupStore restarted = replay.toStore(1, 0);
+    assertThat(restarted.termEnds()).contains(new Position(5, 3));
+    assertThat(savedBy(restarted).termEnds()).contains(new Position(5, 3));
+  }
+
+  @Test
+  void earlierReleasesCanReadTheControlGroupAndAShardThatHasNotStarted() {
+    GroupStore control = new GroupStore(SetAside.CONTROL_GROUP);
+    control.save(HardState.NEW.voting(5, 2));
+    control.startFrom(new Checkpoint(2, 5, Membership.stable(List.of(1)).encode()));
+
+    for (GroupStore each : List.of(control, store)) {
+      assertThat(each.termEnds()).isNotEmpty();
+      assertThat(savedBy(each).termEnds()).isNull();
+    }
   }
 
   @Test
@@ -91,6 +106,10 @@ class GroupStoreTest {
     store.markApplied(2);
     assertBreaks("applied in order", () -> store.markApplied(3));
     assertBreaks("an applied entry stays", () -> store.loseEntriesAfter(1));
+  }
+
+  private static HardState.Saved savedBy(GroupStore store) {
+    return HardState.Saved.CODEC.decode(store.stateRecord().data());
   }
 
   private static Entry entryOf(long term) {
