@@ -536,6 +536,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [An ID got two unfinished jobs when the first was spilled during a search](second-read-misses-spilled-job.md)
 - [A second salvage made a dead letter of a replaced payload](second-salvage-revives-replaced-payload.md)
 - [A producer could write a shard's own records](sender-passes-for-shards-record.md)
+- [After a restore, a key's next job can get a lower sequence](sequence-falls-after-restore.md)
 - [Senders' remembered serials had no bound in bytes](serials-fill-the-heap.md)
 - [A shared limit was multiplied by the queues that named it](shared-limit-doubles-across-queues.md)
 - [The locale changed the IDs and payloads that `enqueue` saved](shell-changes-non-ascii.md)

@@ -87,6 +87,16 @@ class ScriptsTest {
     assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(value = "sequence-falls-after-restore", withExceptions = AssertionError.class)
+  void aKeysSequenceRisesThroughAPowerCutAndARestore() {
+    String job = "enqueue order=k\npoll wait=1100\ncomplete\n";
+    String script = "seed 84300068603\n" + job + "power-cut\n" + job + "restore\n" + job;
+    Trial trial = WorldDoor.play(Script.parse(script), null);
+
+    assertThat(trial.judgedToEnd()).as(trial::toString).isTrue();
+  }
+
   /** About one seed in 30 has the letter age out between the restore and the merge. */
   @Test
   void aMergeRunsNoJobWhoseLetterAgesOutMeanwhile() {
