@@ -235,6 +235,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 | Do real upgrades and the old reproductions pass on 0.3.0? | [closing-checks](closing-checks.md) |
 | What did 0.4.0's fixes cost, and do its large runs pass? | [closing-checks-0.4.0](closing-checks-0.4.0.md) |
 | Do 0.5.0's promises hold for clients under faults? | [closing-record-0.5.0](closing-record-0.5.0.md) |
+| Do 0.5.0's last changes hold for a new tester? | [closing-last-changes-0.5.0](closing-last-changes-0.5.0.md) |
 | Do the old reproductions pass on 0.5.0? | [closing-checks-0.5.0](closing-checks-0.5.0.md) |
 | Do real upgrades, a deep backlog and the package pass on 0.5.0? | [closing-upgrades-0.5.0](closing-upgrades-0.5.0.md) |
 | What do 0.5.0's fixes cost the main job? | [cost-of-right-answers](cost-of-right-answers.md) |

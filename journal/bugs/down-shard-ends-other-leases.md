@@ -21,6 +21,8 @@ A new job that shares an ID, an order key or a batch with a held one is held too
 They keep their places in line, so one that gets no definite answer is resent in the usual way. A large batch gets a further second for each 64 KB, so that a thin link is not shared. An earlier node refuses the header, and the jobs then wait as before.
 `HttpMishapsTest.aJobForAStoppedShardHoldsUpNoOtherEnqueue` and the test after it show this.
 
+At first the ties were only the literal fields, though a whole ID names an order key too. Behind a proxy that delayed requests, later jobs of a key passed a job that had such an ID, and a repeat was saved in place of its original. 5c0ab7cfa reads the key out of the ID.
+
 A second sender for the passing jobs was rejected on paper. It needs no header, but its floor would not bar a late copy of a job that the first sender had given up, which could then undo a later edit.
 
 **A sliced batch** ended at the first slice with an `unknown`. Now only later jobs with the same ID or order key are left out, and no slice but the last waits for a shard that has no leader (`JobBatchTest`, `LeaderlessShardTest.soIsASliceThatOthersWaitBehind`).

@@ -13,6 +13,6 @@ A longer wait would only have made the doubt rarer, and would keep a shard on a 
 The job is gone by then, so the client answers with the one that it had looked up. That would be wrong if the job had started in between. So the shard makes the mark only if the job's state, attempts and time are what the caller saw, and its payload was never replaced.
 Storing the job's view instead would cover those too, but takes a read before each removal, and a new kind of record.
 
-**What is left.** Such a changed job's cancel can still end as `unknown`, as can any on a shard with over 2,000 senders. So can one whose gateway is lost, as HTTP callers do not number their cancels.
+**What is left.** Such a changed job's cancel can still end as `unknown`, as can any on a shard with over 2,000 senders. So can the loser of two rival cancels, which has no mark: on real nodes that was all 7 of those whose leader was lost. So can one whose gateway is lost, as HTTP callers do not number their cancels.
 
 **Test.** `UnansweredCancelTest` kills the leader at eight moments of two rival cancels. With the marks ignored, one of them fails. The hand-over of the seed above was not replayed.

@@ -25,4 +25,7 @@ On three shards a quota that was halved now takes jobs up to within 4% of it, wh
 
 **What is left.** A first quota, and a cut to less than the silent shard may hold, are the case above, in which only `unknown` is right. A surrender is also lost with its pass, as in a failover at that moment.
 
-**Tests.** `QueueQuotaAcrossShardsTest.aQuotaThatIsLoweredBesideASilentShardStopsNoOther` and the one after it. `norDoesAFirstQuota` is expected to fail.
+**Two silent neighbours** undo that fix too, as nobody runs a pass when the home and the shard after it are both silent. That is no rare pair: when two of five real nodes were frozen, the silent shards lay side by side.
+Of 40 nearly empty queues that were cut from 4 to 3 MB, 13 took no job. Their names hashed to the silent range, short of its end. The other 27 went on. A later shard could perhaps stand in, which has not been tried.
+
+**Tests.** `QueueQuotaAcrossShardsTest.aQuotaThatIsLoweredBesideASilentShardStopsNoOther` and the one after it. `norDoesAFirstQuota` and `norIfThoseAreTheQueuesHomeAndItsDeputy` are expected to fail.

@@ -77,6 +77,29 @@ class QueueQuotaAcrossShardsTest {
     assertThat(user.heldBytes()).isBetween(480_000L, 500_000L);
   }
 
+  @ParameterizedTest(name = "only node {0} answers")
+  @ValueSource(ints = {1, 2})
+  void aSmallCutBesideTwoSilentShardsDoesNotStopTheThird(int heard) {
+    checkSmallCutWhereOnlyOneAnswers(heard);
+  }
+
+  @Test
+  @ExpectedToFail(value = "quota-set-beside-silent-shard", withExceptions = AssertionError.class)
+  void norIfThoseAreTheQueuesHomeAndItsDeputy() {
+    checkSmallCutWhereOnlyOneAnswers(3);
+  }
+
+  private void checkSmallCutWhereOnlyOneAnswers(int heard) {
+    cluster
+        .world
+        .network()
+        .tap((from, to, each) -> !(each instanceof QuotaMessage) || (from == heard && to == heard));
+    user.setQuota(QUOTA_BYTES * 9 / 10);
+    user.send(on(heard), 100);
+    cluster.world.runFor(3_000);
+    assertThat(user.answers).containsOnly(SAVED);
+  }
+
   /** Nothing then bounds what the silent shard holds. */
   @Test
   @ExpectedToFail(value = "quota-set-beside-silent-shard", withExceptions = AssertionError.class)
