@@ -6,6 +6,7 @@ No saved job was lost. Two wrong answers were found and fixed: [a backup could h
 **Rules about time failed on full cores, above all [after a restart of every node](#after-a-restart-of-every-node).** One alarm about a limit is [undecided](#two-starts-after-a-limit-was-lowered).
 
 The first seven runs come first, with 422,195 jobs and 53 faults. Then [a second tester](#damage-debts-full-quotas-and-rotation), who wrote none of the code either, added promises and faults.
+In [the last ten runs](#after-the-last-fixes) nothing was lost and no answer was wrong. Four passed every rule, and six broke only rules about time and turns.
 
 ## Method
 
@@ -120,6 +121,30 @@ The higher limits were not kept, as they would let replies fill a small node's m
 
 In 8411, once in 16,876 starts, a Java worker began two jobs of one order key 1.33 s after a change of `key_concurrency` from 2 to 1 was confirmed. The rule allows a second between a lease and its start.
 The change had been sent 10 s earlier, as all nodes stopped. These were that queue's first deliveries after the restart, the cores were 1% idle, and other commits took seconds. So they fit leases that were granted before the change was in force, which is allowed. The record does not have the time of a grant, so this is not proven.
+
+## After the last fixes
+
+These had fresh seeds, both compilers, and eight cores that nothing else used. The disk was shared. They saved 369,181 jobs through 76 faults, and no run is left out.
+
+| Seed | Commit | Nodes, copies | Load | Faults | Saved | Median idle CPU | Backups whole | Alarms |
+|---|---|---|---|---|---|---|---|---|
+| 8501 | 315969578 | 3, 3 | All | 8 general | 78,735 | 13% | 3 of 5 | 6 slow look-ups; a lower priority passed 13 to 30 times, thrice |
+| 8502 | | 5, 5 | All | 8 general | 73,916 | 6% | 2 of 4 | 4 slow look-ups |
+| 8503 | | 3, 3 | Part | 8: damage, and losses with 1,561 to 2,005 owed | 20,287 | 26% | 3 of 8 | None |
+| 8504 | | 5, 5 | Part | 8: damage, and two disks lost with 32 to 667 owed | 26,171 | 10% | 4 of 8 | 4 slow look-ups |
+| 8505 | c10206dcd | 3, 3 | Part | 9, and 14 steps of rotation | 29,471 | 33% | 8 of 11 | None |
+| 8506 | 7043b15ac | 3, 3 | Part | 5 at a full quota | 17,652 | 38% | 3 of 5 | None |
+| 8507 | | 5 to 6, 3 | Part, wide queues | 9, with moves | 28,816 | 5% | 5 of 7 | 2 late final jobs, 1 late offer |
+| 8508 | | 3, 3 | Part | 8, two of all nodes | 38,015 | 20% | 7 of 8 | 4 slow look-ups, 5 late jobs, 1 idle limit |
+| 8509 | c2b9d6f4e | 5 to 6, 5 | Part | 6 general | 28,614 | 4% | 2 of 4 | 29 late offers, 7 idle limits |
+| 8510 | 0789ed2b9 | 3, 3 | Part | 7, with damage | 27,504 | 32% | 6 of 7 | None |
+
+The four runs with over a quarter of the CPU idle broke no rule. In the others, the alarms that were read all came within 6 s of a fault's end, with under 20% idle, and most after a restart of every node or a join.
+The nodes' compilers alone took 1.7 to 3.2 cores on average. The slow look-ups took up to 3 s, and those of 8501 and 8502 were the end of [a line that drained in order](#after-a-restart-of-every-node). The late jobs were not traced one by one.
+Seed 8506's script still exits with a failure, since one checker had no cases. So did that of 8408.
+
+No rule bounds a wait during a fault. The longest were 22 s as six nodes restarted together, and 13 s while a node's replies to clients were dropped. With CPU to spare, one or two jobs of HTTP or SQS pollers still waited up to 5 s, which is the length of their leases, in a cut or a freeze.
+Every backup that failed said so. Each was taken amid a fault, and most had lost their node.
 
 ## Which promises had cases
 
