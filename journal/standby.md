@@ -49,7 +49,7 @@ Only the last of these designs was built.
 
 The first guess at that bound was the batch's age, but a handle does not tell it once the final job has gone.
 
-The price is that a primary with a standby owes every end in a status, and writes a second record for a part with a payload. Statuses alone [gave parts 60% of the plain rate](batches.md#the-rate). The rate with a standby was not measured.
+The price is that a primary with a standby owes every end in a status, and writes a second record for a part with a payload. Statuses alone [gave parts 60% of the plain rate](batches.md#the-rate). With a standby they have [about as much](#the-rate-of-parts).
 A disk that is full of parts with next to no payload gains little room as they end, until the standby has caught up. Giving up the ends there would have brought the bug back.
 
 ## What the checks found
@@ -70,6 +70,49 @@ No fresh seed has failed since: 885 at 2f13388d4, and 311 at 49e982178, whose lo
 
 Once, HTTP clients were recorded on two real clusters of three nodes, with order keys, chains and batches. A node was killed every 8 s, on each side in turn, and after the sixth the whole primary.
 Of 4,851 saved jobs, 82 were within the lag. No other was lost or ran again after its completion, no key had a hole, and no batch ended early.
+
+## An independent record on real nodes
+
+A tester who had not read the code listed the manual's promises, and recorded HTTP clients against them. Primaries had three to five nodes, and standbys one or three. All shared four cores, with data in memory, no TLS and no delay, at a few hundred jobs a second.
+The load had batches with dead, cancelled, redriven and paused parts, trees three deep, chains, order keys, results, and tenants with a pause, a rate and a concurrency. Backups ran throughout. After a forced promotion or a restore, only the work of the lag was sent again.
+
+Thirteen runs had 274,924 jobs, 25,616 chains, 36,708 look-ups of results and 16,172 batches, of which 3,902 began in one cluster and ended in another.
+Before their endings they had 51 faults: 16 kills, 3 kills of all nodes, 6 pauses, 6 wipes, 6 disks overwritten in places, 5 full file systems and 9 added nodes, which split shards. At least one of the overwrites hit no file.
+
+| Run | Ending | Lag, s | First job, s | Result |
+|---|---|---|---|---|
+| 1 | Forced, 7 s after two of four nodes died | 8.4 | 4.4 | Clean |
+| 2 | Forced, as the standby made up an outage | 13.3 | 6.0 | Clean |
+| 3 | Planned amid a split, and then forced to a third cluster | 0, 0.9 | 4.8, 4.8 | Results dropped |
+| 4 | Forced, with the standby's disk full | 8.9 | 5.0 | Results dropped |
+| 5 | Forced amid a split | 2.4 | 4.9 | Clean |
+| 6 | Forced, with some of the standby's shards far behind | 28.6 | 4.5 | Clean |
+| 7 | The same, with a split. From here on, some batches got their parts slowly | 26 | 4.8 | [Batches stuck](bugs/remembered-part-is-never-counted.md) |
+| 8 | A backup is restored | 8.3 | 3.1 | Clean |
+| 7 again | With the standby's half of that fix | 26.2 | 4.5 | Clean |
+| 9 | Planned, as the whole standby and a node of the primary were killed | 0 | **13.5** | Clean |
+| 10 | As 6 | 27.9 | 4.4 | Clean |
+| 11 | Planned after a wipe, and then a backup is restored | 0, 8.5 | 3.7, 3.0 | Three parts ran twice, and one final job was left |
+| 12 | Planned, with the standby's disks full for its first 10 s | 0 | **11.1** | Results dropped |
+
+Runs 9 to 12 are of c2b9d6f4e, and the first eight of 315969578. No saved job was lost, no batch ended early or with wrong counts, and no key's order or tenant's limit was broken.
+
+- **Results** were missing only from before a file system was full, as the manual allows. A drop at the primary also hides the standby's copies, and a standby does not fetch its own again.
+- **Run 11's parts** completed during the backup and were sent again, which is [the price of the fix](bugs/remembered-part-is-never-counted.md). Its last final job was not traced. Every batch that the clients knew had run. The guess is a letter that the backup held beside its redriven job, and that the test then redrove.
+- **The checker can fail.** Nine changes to the first record were each caught: a lag understated by 5 s, lost jobs, early final jobs, a wrong count, a second follow-up, a swapped order, two of limits, and missing results and settings.
+- **Five small runs** emptied disks past repair on one side. None lost a job unsaid, but [some messages mislead](bugs/mirror-status-misleads.md).
+
+### The rate of parts
+
+One batch of 200,000 parts of 100 bytes, after another as a warm-up, from its first part until its final job started. Three nodes, a standby of one and the HTTP clients shared four cores of a busy machine, at c2b9d6f4e, in turn.
+
+| | No standby | A standby |
+|---|---|---|
+| Parts a second | 30,085, 26,150, 28,161 | 19,544, 16,712, 16,587 |
+| The primary's CPU for a part, µs | 121, 139, 129 | 173, 205, 204 |
+| The standby's | | 16, 19, 20 |
+
+So parts cost the primary about half as much again, far past the aim of 10%.
 
 ## Figures
 
@@ -97,4 +140,4 @@ An idle cluster sent 456 bytes a second when empty, 416 with 105,000 jobs and 41
 - **The full rate.** Nothing was run above a twentieth of it. One shard moves one page of at most 32 MB in a round trip and its transfer, and a page is encoded and encrypted in one piece on a thread that also serves clients. Whether that holds 75 MB/s a shard, and what it adds to enqueues, needs two real regions.
 - **A link that is too thin** gives no new snapshot until it has caught up, and a promotion then removes all that came since the last. A snapshot of only the records below some number would be sound while no successor, payload or tick lies beyond it.
 - **A standby's shard that is silent for seven days** is forgotten, and its ends with it, so that a retired standby does not cost for ever. Nothing stops it from following again. By then its final jobs have passed the default timeout.
-- `tidewater chaos` has no standby, so real nodes under faults have had only the one short run above.
+- `tidewater chaos` has no standby, so real nodes under faults have had only the runs above.

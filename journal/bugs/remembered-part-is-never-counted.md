@@ -9,6 +9,8 @@
 **Fix.** The duplicate of a part that is remembered as completed adds a debt, so its batch counts it. A backup does not say how a remembered job ended, so it leaves out the IDs of parts that completed while it ran.
 An SQS move counts as a death, but its stand-in said that it had completed. It no longer does, and nor does a salvaged one, which cannot tell the two apart.
 
+That has a price. A part that completed during the backup runs again if it is sent again, and makes its follow-ups anew, as three did in one run. The manual allows that, but the ID could stay wherever the backup has the part's debt.
+
 Keeping the end of every remembered part was turned down, as an outage of the standby would then fill the primary's disk.
 
 **Open.** The batch still awaits a part of the lag that these leave uncounted:
