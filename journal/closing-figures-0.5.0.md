@@ -2,8 +2,8 @@
 
 **The main job still fails on one shared disk, now narrowly, and a job costs 7 to 10% more than at 0.4.0.** No run lost, damaged or misordered a job.
 
-Each letter is a fresh 32-core AMD EPYC virtual machine, whose disk three nodes and the generators shared. The builds ran in turn, the newer first, so it had each machine's first run. 0.4.0 is 18d105af.
-Every run is here, and every job was checked off. "Host" is the seconds for which the machine's CPUs waited for its host, of about 9,000 in a brownout.
+Each of A to D is a fresh 32-core AMD EPYC virtual machine, whose disk three nodes and the generators shared. The builds ran in turn, the newer first, so it had each machine's first run. 0.4.0 is 18d105af.
+Every run is here, and every job was checked off. Fixes to other behaviour landed between the three commits that were measured, and after them. "Host" is the seconds for which the machine's CPUs waited for its host, of about 9,000 in a brownout.
 
 ## `brownout.json`
 
@@ -107,3 +107,58 @@ The return meets its aim, and the kill shows no gain. No survivor used over 0.7 
 | Enqueue p99, ms | 17, 17, 16 | 14, 16, 14 | |
 
 The aim of 0.75 is missed. The gateway's threads take 89 to 111 µs over HTTP and 121 to 124 over SQS, against 128 and 142 to 150 before, and a floor of about 35. [Single jobs](single-jobs.md#the-roofline-and-what-is-left) has the roofline and the designs.
+
+## `many-types.json`
+
+c10206dc on D: **one pass in three, against two at 0.4.0.** A cell has the enqueues' p99 and p99.9 in ms, the µs a job, and the host. In the last pair 0.4.0 ran first.
+
+| Seed | c10206dc | 0.4.0 |
+|---|---|---|
+| 8211 | Failed: **30.1**; 65.2; 195; 26 | Passed: 17.6; 33.7; 160; 1 |
+| 8212 | Passed: 18.5; 29.7; 165; under 2 | Passed: 19.3; 34.4; 170; 2 |
+| 8213 | Failed: **31.6**; 59.5; 202; 125 | Failed: **77.7**; **141**; 201; 328. Healthy waits had a p99 of **101** and **116** ms |
+
+The worst phase was the last recovery, at 58, 25 and 52 ms. The host stole 5.4, 0 and 8.9% there, and a small sync's p99 was under 7 ms. So both failures came with stolen CPU, and the quiet pair is level.
+That phase has no room even when quiet, and [this build's forerunner](figures-at-6bf87383.md#many-typesjson-at-93f9752a) lost all three pairs. [The loop's entry](lighter-loop.md#a-second-look-on-a-quiet-machine) has the profile with 40,000 types.
+
+## With the data in memory
+
+`brownout.json` at c10206dc on D, once each, with no run of 0.4.0 beside them.
+
+| Scale, seed | Result | Enqueue p99 by phase, from 10 s on, ms |
+|---|---|---|
+| 2, 8221 | Failed: **110**; **1,261**; 103; 20. Every other limit was met | 36, 40, 20, 11, 76, 904, 29 |
+| 1.5, 8222 | Void: 518; 2,254; 109; 1,640. The host stole 18 to 35% from 60 s on | 14, 15, and then 55 to 1,885 |
+
+**Scale 2 is missed, and no scale was shown to pass on this build.** 1.5 last passed at [3f9c5187](figures-at-a445ebd8.md).
+In the recovery at scale 2 the log's loop took 26.7 µs a job, and the busiest one was 83% full. Three full loops would carry 112,000 jobs a second there. The log's writer took 20.6 µs, 19 of them in the kernel, against 6.5 in the other run.
+That fits the first touch of fresh memory, which a disk would not cost in this way, but we did not trace it. [Pages ahead of the writer](log-files-ahead.md#pages-ahead-of-the-writer) was the design for it.
+
+## Beside Kafka
+
+On D, with `PEERS_DIR` in memory: `bench.sh PEER -Dsecs=6 -Dtries=4 -Ddrain=5 warm max search`, for `tidewater -Dtypes=4000` and for `kafka-share -Dtypes=6 -Dlanes=6`. A first try on C ended at once, as the driver needed a block device.
+
+| In order | Flat out, jobs/s | Highest in limits | Its enqueue and delivery p99, ms; µs a job | Lowest that missed | Host |
+|---|---|---|---|---|---|
+| Kafka | 156,200 | 78,100 | 14, 30; 127 | 87,900 | 1 |
+| c10206dc | 217,700 | 176,900 | 16, 25; 50 | 190,500 | Under 2 |
+| Kafka | 116,000 | 94,300 | 23, 44; 92 | 101,500 | 107 |
+
+**That is 1.9 to 2.3 times, where the aim is 2.5.** It is weak evidence: Tidewater ran once, and steps were short. Kafka deletes nothing here, so its first run may have paid for fresh memory. Its second was on a disturbed host.
+Tidewater's servers used nine cores at that rate, and the limit was not traced. [Peers](peers.md) has the tuning, and the roofline on a disk.
+
+## Parts of a batch
+
+`scripts/batch-rate 500000 200 5` at c10206dc on D, in memory. Each final job ran once, after all its parts. The first two rounds warm the nodes up.
+
+| Round | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Plain jobs a second | 221,384 | 347,607 | 373,865 | 350,279 | 459,506 |
+| Parts a second | 223,212 | 334,959 | 346,605 | 416,701 | 382,037 |
+| Share | 101% | 96% | 93% | 119% | 83% |
+
+Each round meets the aim of 80%. A round lasts under two seconds once warm, and its one producer may be the limit of both.
+
+## Not run
+
+There was no time for light load, `idle-workers.json`, or a standby on these machines.
