@@ -671,6 +671,7 @@ Each entry says who found it, how it showed, its cause, its fix and its test. [K
 - [A weight did almost nothing among as many backlogged types as slots](weight-ignored-among-many-types.md)
 - [Wide damage to spill files ran a node out of memory](wide-damage-kills-node.md)
 - [Wide damage to the index could be "mended" as one flipped bit](wide-damage-mended-as-one-bit.md)
+- [Where nodes share their cores, more dispatchers slow a backlog of very many types](widening-slows-shared-cores.md)
 - [`work` could not kill a command's children while its payload was unread](work-cannot-kill-large-payload.md)
 - [`work` completed the job of a failing command that used `setsid`](work-completes-failed-setsid-command.md)
 - [`work` dropped exported shell options, so a failing script's job was completed](work-drops-exported-shell-options.md)

@@ -20,6 +20,6 @@ On busy cores the same script started 425 and 3,799 jobs at 078c51e7, as it had 
 
 **One cause, fixed.** Each enqueue into a line that was waiting for a read added another review to its waiters. After each read every one of them passed over the line, and waited again if it needed more. Counters on one leader showed about 22,000 such reviews to 230 reads in 5 s. Now equal waiters are kept once (`FrontTest`).
 
-**No gain in time is proven.** The runs were not alike, as other work shared their cores. Traced copies started 173,182 jobs before the change, and 6,869 and 278,829 after it. The script itself then started 165,663.
+**No gain in time is proven.** The runs were not alike, as other work shared their cores. Traced copies started 173,182 jobs before the change, and 6,869 and 278,829 after it. The script itself then started 165,663, and 225,254 at 315969578, alone on four cores.
 
 **Open.** The rest is linear: a leader took back 10,000 to 14,000 turns a second, and checked only 128 leases in the first 10 s or so of polling. By reading, a lease's read waits behind those of every other line that is under review.
