@@ -1,6 +1,6 @@
 # Ten times the load, and calm faults
 
-**Both aims are missed, and no run that was checked off lost a job.** On quiet machines a fault costs healthy jobs 1 to 20 s, where the aim is 3. Where neighbours take half of some machines it costs up to two minutes.
+**Both aims are missed, and no run that was checked off lost a job.** On quiet machines a fault costs healthy jobs 1 to 20 s, where the aim is 3. Where neighbours take half of some machines they wait minutes.
 Forty-eight servers keep up with 180,000 jobs/s. Offered 450,000, they save nearly all and finish about half.
 
 ## The questions
@@ -66,6 +66,29 @@ These machines were noisy. The bare program's p99 was 17 to 158 ms by team. The 
 
 **Giving up roles stays.** The worst waits were 16, 10 and 87 s with it, and 86, 116 and 92 without. Without it, a starved server kept its leads and had 2 or 3% idle through the cut. Run 6 shows its limit: with a fifth of all CPU stolen, two or three servers were full at once.
 Runs 4 and 5 still had a few jobs starting when their 40 s of drain ended, and our schedule stopped the servers during the look-ups for the rest.
+
+### The whole hour
+
+bf211406 ran `hour.json` with payloads of 2 to 8 KB on that third set of machines, on seed 70420. A server was killed for 20 s at 1,500 s, and a zone cut off for 120 s at 2,405 s.
+**All 205,263,585 saved jobs were checked off. None was lost,** and 146 ran again. The database was used to 96% while it was slow. The run is void as a timing, since the generators lagged by 9 ms at p99.
+
+| Phase, s | Enqueue p50; p99, ms | Healthy wait p50, ms | Its p99; longest, s | Computing, sending, on disk, stolen, idle, % |
+|---|---|---|---|---|
+| Calm, 30-60 | 27; 3,064 | 31 | 2.6; 13 | 19, 34, 2, 12, 32 |
+| Slow database, 60-1,500 | 21; 2,086 | 28 | 1.8; 96 | 20, 37, 2, 12, 30 |
+| A kill, 1,500-1,560 | 29; 2,782 | 40 | 2.7; 21 | |
+| Zone cut off, 2,400-2,520 | 38; 3,508 | 47 | 42; 162 | 16, 29, 1, 11, 44 |
+| Zone back, 2,520-2,700 | 42; 3,198 | 53 | 8.4; 362 | |
+| Later, 2,700-3,660 | 36; 1,786 | 46 | 3.6; **648** | 21, 37, 1, 18, 23 |
+| Drain, 3,660-4,560 | 35; 1,746 | 50 | **226**; 387 | 21, 41, 2, 14, 22 |
+
+**It missed its limits on latency by far.** The drain was late too: 275,008 jobs waited near 4,560 s, where the database allows an end at 4,401. None did 45 s after the producers stopped.
+[The earlier hour](where-the-time-goes.md#the-hour-before-the-redesigns) ran on other machines, so the two are no comparison of builds. It had a better enqueue p99, of 0.7 s, and worse waits, of up to 32 minutes.
+
+- **Roles never came to rest.** Nodes were called short 377 times, and workers were moved 1,039 times, or every 4 s. In the one span that we read, three seats moved within 5 s, one of them twice. Healthy jobs' waits began to grow a second later, and reached 37 s, while enqueues stayed under 0.6 s.
+  So giving up roles helps in a short cut, but on machines whose CPU keeps changing its moves are themselves a likely cause of the long waits. The hour was not run without it.
+- **The enqueue p99 of 2 s was not traced.** In half of the seconds from 60 to 1,500, four generators had no enqueue over 0.24 s. The fifth had 0.6 s, and lost 31% of its CPU.
+- Payloads were put off 5,093 times, on disks that wrote 13 to 20 MB/s. No link was taken for lossy.
 
 ## Six servers of four cores
 
