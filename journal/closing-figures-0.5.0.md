@@ -7,9 +7,9 @@ Every run is here, and every job was checked off. Fixes to other behaviour lande
 
 ## `brownout.json`
 
-9789ef14 on C. A cell has the enqueues' p99 and p99.9 in ms, the µs a job, and the host. Every other limit was met, but by 0.1.0.
+9789ef14 on C. A cell has the enqueues' p99 and p99.9 in ms, the µs a job, and the host. Every other limit was met, but by 3f843b5.
 
-| Seed | 9789ef14 | 0.4.0 | 3f843b5, which is 0.1.0 |
+| Seed | 9789ef14 | 0.4.0 | 3f843b5, from before 0.2.0 |
 |---|---|---|---|
 | 8201 | Failed: 22.1; **109**; 122; 5 | Failed: **35.5**; 69.3; 114; 13 | |
 | 8202 | Failed: 21.4; **107**; 129; 12 | Failed: **36.3**; **133**; 118; 8 | |
