@@ -53,7 +53,7 @@ public record ClusterMap(
   public static final int CONTROL_GROUP = 0;
 
   /** The newest cluster format that this program reads, at which it founds a cluster. */
-  public static final int FORMAT_MAX = 7;
+  public static final int FORMAT_MAX = 8;
 
   /** The oldest at which it serves jobs. It reads every earlier one. */
   public static final int FORMAT_MIN = 7;
