@@ -37,6 +37,9 @@ public interface Group {
    */
   Room majorityRoom();
 
+  /** The least {@link SpaceAdmission#reserveUsed} that a majority of voters stays within. */
+  double majorityReserveUsed();
+
   /**
    * While the machine has no room, this replica follows the log only up to the next entry that
    * needs some.

@@ -22,4 +22,12 @@ public interface SpaceAdmission {
 
   /** Whether the machine could take more, and still checkpoint all that the log holds. */
   boolean hasRoom();
+
+  /**
+   * How much a machine that is out of {@link Room} has used of the reserve for work that drains it:
+   * from 0 to 1, or infinite if it cannot take even what frees as much.
+   */
+  default double reserveUsed() {
+    return 0;
+  }
 }

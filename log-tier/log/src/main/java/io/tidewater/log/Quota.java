@@ -22,6 +22,9 @@ final class Quota implements Space, SpaceAdmission {
   private static final long MEASURE_EVERY_MILLIS = 250;
   private static final long FILE_SYSTEM_RESERVE_BYTES_MAX = 256L << 20;
 
+  /** Follow-ups may take a quarter of the reserve, up to this, which the file system also keeps. */
+  private static final long FOLLOW_UP_BYTES_MAX = 192L << 20;
+
   /** Enqueues wait so long for the log to give up a file, which something may be pinning. */
   private static final long YIELD_MILLIS = 3_000;
 
@@ -78,6 +81,10 @@ final class Quota implements Space, SpaceAdmission {
   private boolean measuring;
   private boolean levelling;
   private long freeBytes;
+
+  /** Follow-ups' reserve begins here: at 0, or at the best that an overdrawn node has reached. */
+  private long reserveFromBytes;
+
   private boolean full;
   private boolean hasMemory;
   private boolean overrun;
@@ -270,7 +277,9 @@ final class Quota implements Space, SpaceAdmission {
     hasFitted |= !full;
     // Where the margin has gone too, another program is filling the disk, and would get the files.
     logYields = full && withinQuota > used.hotBytes() && -freeBytes < marginBytes / 2;
+    reserveFromBytes = overdrawn ? Math.max(reserveFromBytes, freeBytes) : freeBytes;
     overdrawn = full && salvage.diskBytes() == 0 && (overdrawn || holdsMoreThanAllowed(used));
+    reserveFromBytes = overdrawn ? reserveFromBytes : 0;
     hasMemory =
         used.hotMemoryBytes() <= sizes.memoryBytes() && used.looseBytes() <= 2L * sizes.fileBytes();
     // Copying a whole file to free a sliver of it would stall enqueues for nothing.
@@ -422,13 +431,26 @@ final class Quota implements Space, SpaceAdmission {
       return true;
     }
     Usage used = usage.get();
+    return fileSystemTakesLog(used) && bytesToSpillAll(used) <= leftOfQuota(used);
+  }
+
+  @Override
+  public double reserveUsed() {
+    // An overdrawn node comes within its quota only by draining.
+    if (!(overdrawn ? fileSystemTakesLog(usage.get()) : hasRoom())) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double reserveBytes = Math.min(sizes.reserveBytes() / 4, FOLLOW_UP_BYTES_MAX);
+    return pinched ? 1 : Math.clamp((reserveFromBytes - freeBytes) / reserveBytes, 0, 1);
+  }
+
+  private boolean fileSystemTakesLog(Usage used) {
     long neededBytes = bytesToSpillAll(used);
     long fromLogBytes = walBytesAtMeasure - consensus.walBytesMin();
     // Jobs would have to be set aside too at the next damage, and only the ballast buys a new log.
     long keptBytes = salvage.expectsRoomSoon() ? ballastBytes() : sizes.indexRoomBytes();
     long indexGrowthBytes = Math.max(0, usualIndexBytes(used) - measured.indexBytes());
-    return neededBytes + indexGrowthBytes + keptBytes <= usableBytes(used) + fromLogBytes
-        && neededBytes <= leftOfQuota(used);
+    return neededBytes + indexGrowthBytes + keptBytes <= usableBytes(used) + fromLogBytes;
   }
 
   private long bytesToSpillAll(Usage used) {

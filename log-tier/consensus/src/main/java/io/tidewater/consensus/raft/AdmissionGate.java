@@ -30,6 +30,10 @@ final class AdmissionGate {
     return admission.hasRoom();
   }
 
+  double reserveUsed() {
+    return admission.reserveUsed();
+  }
+
   /** How many of the entries, which the log lacks, it may take. */
   int admit(List<Entry> entries, long firstIndex, long leaderCommit) {
     for (int i = 0; i < entries.size() && !admission.hasRoom(); i++) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param logBytesMin what a full disk would leave of its node's log
  * @param wholeThrough it has every payload up to this index; null if it lacks one
  * @param strained true if its disk is the limit, and it would put payloads off
+ * @param reserveUsed see {@link io.tidewater.consensus.SpaceAdmission#reserveUsed}; null while it
+ *     has room
  */
 public record Health(
     Room room,
@@ -24,8 +26,10 @@ public record Health(
     @Extension(value = 600, advisory = true) @Nullable Long stallMillis,
     @Extension(value = 602, advisory = true) @Nullable Integer logBytesMin,
     @Extension(5300) @Nullable Long wholeThrough,
-    @Extension(5301) @Nullable Boolean strained) {
-  static final Health UNKNOWN = new Health(Room.RECLAIMING, 0, true, false, null, null, 0L, null);
+    @Extension(5301) @Nullable Boolean strained,
+    @Extension(value = 7300, advisory = true) @Nullable Double reserveUsed) {
+  static final Health UNKNOWN =
+      new Health(Room.RECLAIMING, 0, true, false, null, null, 0L, null, null);
 
   private static final long SLOW_DISK_MILLIS = 100;
   private static final int SLOW_DISK_FACTOR = 4;

@@ -10,7 +10,9 @@ import io.tidewater.platform.Invariant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedSet;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -261,6 +263,26 @@ final class Leader {
       }
     }
     return Room.OVERRUN;
+  }
+
+  double majorityReserveUsed() {
+    Health own = replica.health();
+    return DoubleStream.concat(
+            DoubleStream.of(reserveUsedAt(host.self(), own)),
+            peers.stream().mapToDouble(peer -> reserveUsedAt(peer.node(), own)))
+        .filter(used -> log.membership().hasQuorum(node -> reserveUsedAt(node, own) <= used))
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private double reserveUsedAt(int node, Health own) {
+    Progress peer = peer(node);
+    Health health = node == host.self() ? own : peer == null ? Health.UNKNOWN : peer.health();
+    if (isLongSilent(node) || health.room() == Room.OVERRUN) {
+      return Double.POSITIVE_INFINITY;
+    }
+    // A full node of an earlier release keeps no such reserve.
+    return Objects.requireNonNullElse(health.reserveUsed(), health.isOutOfRoom() ? 1.0 : 0.0);
   }
 
   /** A replica that is only over its memory will spill, so jobs wait for it and are not refused. */

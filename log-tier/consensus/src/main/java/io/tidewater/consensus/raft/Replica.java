@@ -494,7 +494,8 @@ public final class Replica implements Group {
         host.wal().repeatedStallMillis(),
         host.wal().ring().bytesMin(),
         applier.lacksPayloads() ? null : store.applied(),
-        strain().isStrained() ? true : null);
+        strain().isStrained() ? true : null,
+        room == Room.EXHAUSTED ? follower.admissionGate().reserveUsed() : null);
   }
 
   private void startFrom(Checkpoint checkpoint) {
@@ -547,6 +548,11 @@ public final class Replica implements Group {
     Room room = leadership == null ? Room.RECLAIMING : leadership.majorityRoom();
     // A leader that cannot keep a copy itself is about to hand over.
     return room == Room.AVAILABLE && !follower.admissionGate().hasRoom() ? Room.RECLAIMING : room;
+  }
+
+  @Override
+  public double majorityReserveUsed() {
+    return leadership == null ? Double.POSITIVE_INFINITY : leadership.majorityReserveUsed();
   }
 
   @Override

@@ -38,7 +38,7 @@ class WayBackTest implements Acceptor {
   private static final int FOLLOWER = 1;
   private static final int LEADER = -1;
   private static final Health SOUND =
-      new Health(Room.AVAILABLE, 0, true, true, null, null, null, null);
+      new Health(Room.AVAILABLE, 0, true, true, null, null, null, null, null);
   private static final Message ACK =
       new ConsensusMessage.Urgent(List.of(new RaftMessage.Ack(1, 1, 1, 1, 1, 1, SOUND)), null);
 

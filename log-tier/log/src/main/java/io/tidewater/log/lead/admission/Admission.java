@@ -51,6 +51,9 @@ public final class Admission {
    */
   static final long REFUSING_MILLIS = 2_000;
 
+  /** About what the disk quota counts for a job's rows and status. */
+  private static final int DISK_BYTES_PER_JOB = 256;
+
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
   private static final String TICK_IN_DOUBT =
       "salvaged: its shard lost every copy, and may have made this tick's job before";
@@ -149,31 +152,37 @@ public final class Admission {
     return proposals.hasRoomForJobs() && room != Room.RECLAIMING && room != Room.OVERRUN;
   }
 
-  /** Takes room for a job that comes by no enqueue, or else says why not. */
-  public @Nullable EnqueueResult admitCopy(NewJob job) {
+  /** Takes room for the copy of a job that is moved, or else says why not. */
+  public @Nullable EnqueueResult admitCopy(JobRef moved, NewJob job) {
     long now = clock.wallMillis();
-    EnqueueResult obstacle =
-        group.majorityRoom() == Room.EXHAUSTED ? refuse() : takeQueueRoom(Job.of(job, now, now));
-    if (obstacle == null) {
-      counters.uses().log(job.queue());
-      counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
+    Job copy = Job.of(job, now, now);
+    Obstacle obstacle = obstacleToExchange(moved, List.of(copy));
+    if (obstacle != null) {
+      return obstacle.result();
     }
-    return obstacle;
+    queueQuotas.admit(copy);
+    counters.uses().log(job.queue());
+    counters.of(new TypeName(job.queue(), job.type())).countEnqueued();
+    return null;
   }
 
   /** Why some jobs cannot be added now, and the queue that it concerns. */
   public record Obstacle(String queue, EnqueueResult result) {}
 
-  /** For follow-ups, which are added all or none. */
-  public @Nullable Obstacle obstacleToAll(List<Job> jobs) {
+  /** For jobs that are added all or none, as another ends. See {@link Exchange}. */
+  public @Nullable Obstacle obstacleToExchange(JobRef ended, List<Job> jobs) {
     if (group.majorityRoom() == Room.EXHAUSTED) {
-      return new Obstacle("", refuse());
+      Exchange onDisk = Exchange.of(ended.length(), jobs, DISK_BYTES_PER_JOB);
+      double used = group.majorityReserveUsed();
+      if (onDisk.grows() ? used >= onDisk.reserveShare() : used > 1) {
+        return new Obstacle("", refuse());
+      }
     }
     for (List<Job> ofQueue :
         jobs.stream()
             .collect(Collectors.groupingBy(Job::queue, TreeMap::new, Collectors.toList()))
             .values()) {
-      EnqueueResult result = resultOf(queueQuotas.consider(ofQueue));
+      EnqueueResult result = resultOf(queueQuotas.consider(ended, ofQueue));
       if (result != null) {
         return new Obstacle(ofQueue.getFirst().queue(), result);
       }

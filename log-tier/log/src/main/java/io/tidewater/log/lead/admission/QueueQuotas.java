@@ -9,6 +9,7 @@ import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.JobRecords;
+import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Topology;
@@ -74,14 +75,15 @@ public final class QueueQuotas {
     return verdict;
   }
 
-  /** For jobs of one queue that are admitted all or none. It takes no room. */
-  Verdict consider(List<Job> jobs) {
-    QuotaAccount account = accountOf(jobs.getFirst().queue());
+  /** For jobs of one queue that are admitted all or none, as another ends. It takes no room. */
+  Verdict consider(JobRef ended, List<Job> jobs) {
+    String queue = jobs.getFirst().queue();
+    QuotaAccount account = accountOf(queue);
     if (account == null) {
       return Verdict.ADMITTED;
     }
-    Verdict verdict =
-        account.consider(jobs.getFirst().id(), jobs.stream().mapToInt(JobRecords::lengthOf).sum());
+    int freedBytes = ended.name().queue().equals(queue) ? ended.length() : 0;
+    Verdict verdict = account.consider(jobs.getFirst().id(), Exchange.of(freedBytes, jobs, 0));
     watch(account);
     return verdict;
   }

@@ -40,6 +40,9 @@ final class QuotaAccount {
 
   private static final long REVIEW_MILLIS = 200;
 
+  /** An {@link Exchange} may take a full queue this fraction further. */
+  private static final int RESERVE_DIVISOR = 8;
+
   /** What a shard's accounts share. */
   record Shard(
       int id,
@@ -64,6 +67,10 @@ final class QuotaAccount {
   private long quotaBytes;
   private long unappliedBytes;
   private long reportedOrAdmittedBytes;
+
+  /** The least that the shard has held, when it needed its reserve, since the queue had room. */
+  private long reserveFromBytes = Long.MAX_VALUE;
+
   private boolean gotLastBytes;
   private boolean isAsking;
   private boolean isUnanswered;
@@ -81,6 +88,7 @@ final class QuotaAccount {
   void setQuota(long bytes) {
     if (bytes != quotaBytes) {
       quotaBytes = bytes;
+      reserveFromBytes = Long.MAX_VALUE;
       lastReport = null;
       isUnanswered = false;
       room = Grant.Room.ENOUGH;
@@ -90,7 +98,7 @@ final class QuotaAccount {
 
   /** An admitted job must be the next that is added. */
   Verdict take(String id, int bytes) {
-    Verdict verdict = consider(id, bytes);
+    Verdict verdict = considerBytes(id, bytes);
     if (verdict == Verdict.ADMITTED) {
       admit(bytes);
     }
@@ -104,8 +112,27 @@ final class QuotaAccount {
     reportedOrAdmittedBytes += bytes;
   }
 
-  /** Like {@link #take}, but it leaves the room to {@link #admit}. */
-  Verdict consider(String id, int bytes) {
+  /** It leaves the room to {@link #admit}. */
+  Verdict consider(String id, Exchange exchange) {
+    if (!exchange.grows()) {
+      return Verdict.ADMITTED;
+    }
+    Verdict verdict = considerBytes(id, Math.toIntExact(exchange.addedBytes()));
+    boolean lacksRoom = verdict == Verdict.REFUSED || verdict == Verdict.UNKNOWN;
+    return lacksRoom && hasReserve(exchange.reserveShare()) ? Verdict.ADMITTED : verdict;
+  }
+
+  private boolean hasReserve(double share) {
+    OptionalLong held = heldBytes();
+    if (held.isEmpty()) {
+      return false;
+    }
+    reserveFromBytes = Math.min(reserveFromBytes, held.getAsLong());
+    long reserveBytes = quotaBytes / RESERVE_DIVISOR / shard.topology.get().shards().size();
+    return held.getAsLong() - reserveFromBytes < share * reserveBytes;
+  }
+
+  private Verdict considerBytes(String id, int bytes) {
     Verdict verdict = judge(bytes);
     switch (verdict) {
       case ADMITTED -> {}
@@ -191,6 +218,9 @@ final class QuotaAccount {
     log(allowanceOf(grant.bytes(), grant.basis()));
     if (now() - lastReport.atMillis() < REPORT_LASTS_MILLIS) {
       room = grant.room();
+    }
+    if (grant.room() != Grant.Room.NONE) {
+      reserveFromBytes = Long.MAX_VALUE;
     }
     gotLastBytes = room == Grant.Room.LAST || room == Grant.Room.VERY_LAST;
     grantedAtMillis = now();

@@ -153,7 +153,7 @@ public final class Moves {
                 job.plainBytes())
             .with(job.standing());
     Decision decision = transitions.decide(current.job(), eventOf(request.lease(), copy));
-    if (decision.accepted() && !admit(new Pending(call, request), copy)) {
+    if (decision.accepted() && !admit(new Pending(call, request), current.job(), copy)) {
       return;
     }
     transitions.propose(current, job, decision);
@@ -169,14 +169,14 @@ public final class Moves {
   }
 
   /** If it cannot, it ends the call or lets it wait. */
-  private boolean admit(Pending move, NewJob copy) {
+  private boolean admit(Pending move, JobRef job, NewJob copy) {
     Call call = move.call;
     String invalid = Limits.check(copy);
     if (invalid != null) {
       call.reply(new Refusal.Rejected(call.id(), "invalid", invalid));
       return false;
     }
-    EnqueueResult obstacle = admission.admitCopy(copy);
+    EnqueueResult obstacle = admission.admitCopy(job, copy);
     if (obstacle == null) {
       return true;
     }
