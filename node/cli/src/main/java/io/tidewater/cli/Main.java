@@ -122,8 +122,10 @@ public final class Main {
   private static int misused(CommandLine.ParameterException mistake, String[] args) {
     CommandLine command = mistake.getCommandLine();
     PrintWriter err = command.getErr();
-    err.println(
-        "tidewater: " + mistake.getMessage() + ServerOptions.noteOnFile(command.getCommandSpec()));
+    // A misplaced URL is quoted, and may hold a password.
+    String message =
+        String.valueOf(mistake.getMessage()).replaceAll("(postgres(?:ql)?://).*", "$1...");
+    err.println("tidewater: " + message + ServerOptions.noteOnFile(command.getCommandSpec()));
     if (!command.getSubcommands().isEmpty()
         && !(mistake instanceof CommandLine.UnmatchedArgumentException)) {
       command.usage(err);

@@ -45,10 +45,9 @@ final class OutboxCommands {
 
     private Database database() {
       try {
-        return new Database(url);
+        return new Database(url, System.getenv());
       } catch (IllegalArgumentException e) {
-        throw UserError.misuse(
-            "--postgres must look like postgres://USER:PASSWORD@HOST:PORT/DATABASE");
+        throw UserError.misuse("--postgres " + e.getMessage());
       }
     }
 

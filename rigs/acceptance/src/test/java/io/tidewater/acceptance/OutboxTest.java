@@ -164,6 +164,26 @@ class OutboxTest {
                 assertThat(relay.text()).contains(words).doesNotContain("se+cr", "tscr"));
   }
 
+  @Test
+  void noMistakeInAUrlOrItsOptionPrintsThePassword() throws Exception {
+    for (Program init :
+        List.of(
+            outbox.command("init", "--postgres", "postgres://app:k3Jq/9xTz@127.0.0.1/app"),
+            outbox.command("init", "--postgres", "postgres://app@h/a/b?password=k3Jq"),
+            outbox.command("init", "postgres://app:k3Jq@127.0.0.1/app"))) {
+      assertThat(init.awaitExit()).isEqualTo(2);
+      assertThat(init.text()).doesNotContain("k3Jq");
+    }
+  }
+
+  @Test
+  void aDemandForTlsInLibpqsWordsIsNotMetInClear() throws Exception {
+    String url = outbox.postgres.url() + "?channel_binding=require";
+    Program init = outbox.command("init", "--postgres", url);
+    assertThat(init.awaitExit()).as(init::text).isPositive();
+    assertThat(init.text()).containsIgnoringCase("channel binding");
+  }
+
   private String job(String fields) {
     return "{'queue':'" + queue + "','type':'t'," + fields + "}";
   }

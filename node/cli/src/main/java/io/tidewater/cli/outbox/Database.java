@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
@@ -16,41 +19,73 @@ import org.postgresql.Driver;
  * password.
  */
 public final class Database {
+  /** An {@code @} in the path or in a parameter's name ends a password that was not encoded. */
   private static final Pattern URL =
       Pattern.compile(
           "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?"
-              + "(?<hosts>[^/?@]+)/?(?<rest>.*)");
+              + "(?<hosts>[^/?@]+)/?(?<path>[^?@]*)(?<query>\\?(?:&?\\w++(?:=[^&]*+)?)*&?)?");
+
+  private static final String MALFORMED =
+      "must look like postgres://USER:PASSWORD@HOST:PORT/DATABASE, with any / ? @ or % in the"
+          + " password percent-encoded";
+
+  /** The driver logs a URL that it refuses. A logger forgets its level unless it is held. */
+  private static final Logger DRIVER_LOG = Logger.getLogger("org.postgresql");
+
+  static {
+    DRIVER_LOG.setLevel(Level.OFF);
+  }
 
   private final String url;
-  private final Properties properties = new Properties();
+  private final Properties properties;
 
-  /** Takes a URL in the form of libpq or of JDBC. */
-  public Database(String given) {
+  /**
+   * Takes a URL in the form of libpq or of JDBC.
+   *
+   * @throws IllegalArgumentException with words that follow the name of the URL's option
+   */
+  public Database(String given, Map<String, String> environment) {
     Matcher parts = URL.matcher(given);
-    url =
-        parts.matches()
-            ? "jdbc:postgresql://" + parts.group("hosts") + "/" + parts.group("rest")
-            : "";
-    if (Driver.parseURL(url, null) == null) {
-      throw new IllegalArgumentException("not a URL of PostgreSQL");
+    if (!parts.matches() || endsPasswordInQuery(parts)) {
+      throw new IllegalArgumentException(MALFORMED);
     }
-    String password = System.getenv("PGPASSWORD");
-    if (password != null) {
-      properties.setProperty("password", password);
+    url = "jdbc:postgresql://" + parts.group("hosts") + "/" + parts.group("path");
+    var credentials = new Properties();
+    if (environment.containsKey("PGPASSWORD")) {
+      credentials.setProperty("password", environment.get("PGPASSWORD"));
     }
     for (String name : new String[] {"user", "password"}) {
       if (parts.group(name) != null) {
-        properties.setProperty(
-            name, URLDecoder.decode(parts.group(name).replace("+", "%2B"), UTF_8));
+        credentials.setProperty(name, decode(parts.group(name)));
       }
     }
-    properties.setProperty("ApplicationName", "tidewater outbox");
-    properties.setProperty("socketTimeout", "60");
+    Properties parsed =
+        Driver.parseURL(url + Objects.requireNonNullElse(parts.group("query"), ""), credentials);
+    if (parsed == null) {
+      throw new IllegalArgumentException(MALFORMED);
+    }
+    properties = DriverParameters.of(parsed, environment);
+    properties.putIfAbsent("ApplicationName", "tidewater outbox");
+    properties.putIfAbsent("socketTimeout", "60");
     // An error's detail may quote a payload.
-    properties.setProperty("logServerErrorDetail", "false");
+    properties.putIfAbsent("logServerErrorDetail", "false");
   }
 
   Connection connect() throws SQLException {
     return Objects.requireNonNull(new Driver().connect(url, properties));
+  }
+
+  /** Such a URL seems to have no path, and a host follows the {@code @}. */
+  private static boolean endsPasswordInQuery(Matcher parts) {
+    return parts.group("path").isEmpty()
+        && Objects.requireNonNullElse(parts.group("query"), "").matches(".*@[^&]*/.*");
+  }
+
+  private static String decode(String encoded) {
+    try {
+      return URLDecoder.decode(encoded.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException quotesThePassword) {
+      throw new IllegalArgumentException(MALFORMED);
+    }
   }
 }
