@@ -22,13 +22,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Cluster time: this node's monotonic time, plus an offset that it keeps equal to a few peers'.
+ * Cluster time: this node's monotonic time, plus an offset that it compares with a few peers'.
+ * Where those differ it takes the middle of the whole cluster's, so that no group keeps its own.
  *
  * <p>Wall clocks set it only when a whole cluster starts, and when an operator says so. Otherwise
  * it follows their rate, and a step of theirs becomes a <i>gap</i>, so that no wait ends early.
@@ -43,10 +43,19 @@ public final class ClusterClock implements Clock {
   private static final long ASK_MILLIS = 1_000;
 
   private static final long URGENT_ASK_MILLIS = 50;
+
+  /** Outlasts a dispute, and ends before a leader would resign for its followers' silence. */
+  private static final long DOUBT_MILLIS_MAX = 300;
+
   private static final long START_WAIT_MILLIS = 1_000;
 
   /** After one peer has disagreed, the others have this long to say which of the two is right. */
   private static final long DISPUTE_WAIT_MILLIS = 200;
+
+  /**
+   * Differences add up along the tree of {@link PeerClocks}, and must stay within the tolerance.
+   */
+  private static final long DIFFERENCE_MILLIS_MAX = TOLERANCE_MILLIS / 5;
 
   /** 0.05%, the most by which NTP corrects a clock's rate. */
   private static final long MILLIS_PER_MILLI_OF_SLEW = 2_000;
@@ -81,6 +90,7 @@ public final class ClusterClock implements Clock {
   private volatile long offsetMillis;
   private volatile Trust trust = Trust.UNCHECKED;
   private volatile long confirmedAtMillis;
+  private volatile long catchUps;
   private long gapMillis;
   private long resets;
   private long sleptMillis;
@@ -92,6 +102,8 @@ public final class ClusterClock implements Clock {
   private boolean storing;
   private long firstAskedAtMillis = NEVER;
   private long disputedAtMillis = NEVER;
+  private long doubtedAtMillis = NEVER;
+  private long checkOfDoubt;
   private long wrongSinceMillis = NEVER;
   private long choseAtMillis;
   private long slewedAtMillis;
@@ -165,6 +177,11 @@ public final class ClusterClock implements Clock {
     return confirmedAtMillis * 1_000_000;
   }
 
+  @Override
+  public long catchUps() {
+    return catchUps;
+  }
+
   /** Whether another node's time is further ahead than cluster time is inexact. */
   public boolean isBehind(long clusterMillis) {
     return clusterMillis - wallMillis() > TOLERANCE_MILLIS;
@@ -173,6 +190,26 @@ public final class ClusterClock implements Clock {
   /** Until this holds, the time is only what the machine says. */
   public boolean isAgreed() {
     return trust != Trust.UNCHECKED;
+  }
+
+  /** Takes note of the time at which a node sent some other message. */
+  public void compareWith(int node, long sentAtMillis) {
+    if (isBehind(sentAtMillis) && !isInDoubt()) {
+      doubtedAtMillis = monotonicMillis();
+      checkOfDoubt = nextCheck();
+      peers.add(node);
+      check(checkOfDoubt);
+    }
+  }
+
+  /** Whether such a time was far ahead, and the peers have yet to say which of the two is right. */
+  public boolean isInDoubt() {
+    if (doubtedAtMillis != NEVER
+        && (monotonicMillis() - doubtedAtMillis >= DOUBT_MILLIS_MAX
+            || mayDateAfter(checkOfDoubt))) {
+      doubtedAtMillis = NEVER;
+    }
+    return doubtedAtMillis != NEVER;
   }
 
   /** Whether peers may be about to correct the time. A node that none answers must go on alone. */
@@ -226,6 +263,10 @@ public final class ClusterClock implements Clock {
     List<Heard> voters = keepers.isEmpty() ? peers.recent().toList() : keepers;
     if (voters.isEmpty()) {
       return ifAlone;
+    }
+    if (disputedAtMillis != NEVER && keepers.stream().anyMatch(each -> isAhead(each.time()))) {
+      // The peers that agree with this node may have stood still with it.
+      return Long.MIN_VALUE;
     }
     return voters.stream()
         .filter(each -> !keepsTime(each) || !isAhead(each.time()))
@@ -306,7 +347,14 @@ public final class ClusterClock implements Clock {
     if (ask.resets() > resets) {
       peers.add(from);
       peers.ask(from);
-    } else if (ask.clusterMillis() - clocks.clusterMillis() > TOLERANCE_MILLIS) {
+      return;
+    }
+    long aheadMillis = ask.clusterMillis() - clocks.clusterMillis();
+    // This node's own peers may all share its error.
+    if (Math.abs(aheadMillis) > DIFFERENCE_MILLIS_MAX) {
+      consult(from);
+    }
+    if (aheadMillis > TOLERANCE_MILLIS) {
       check(peers.round());
     }
   }
@@ -321,12 +369,19 @@ public final class ClusterClock implements Clock {
       resets = news.resets();
       gapMillis = news.gapMillis();
       borrow(news.time());
-    } else if (trust == Trust.KEPT && disputes(news) && (before == null || !disputes(before))) {
+    } else if (trust == Trust.KEPT && disputedAtMillis == NEVER && opensDispute(news, before)) {
       // If this machine has stood still, the other answers only seem fresh.
       disputedAtMillis = monotonicMillis();
+      peers.askArbitersToo();
       peers.startOver();
     }
     review();
+  }
+
+  private boolean opensDispute(Heard news, @Nullable Heard before) {
+    return peers.asksArbiters()
+        ? disputes(news) && (before == null || !disputes(before))
+        : differs(news);
   }
 
   public void tick(ClusterMap map) {
@@ -340,7 +395,9 @@ public final class ClusterClock implements Clock {
       choseAtMillis = nowMillis;
       hasAllFounders = map.members().size() >= map.copies();
       firstAskedAtMillis = Math.min(firstAskedAtMillis, nowMillis);
-      peers.choose(map, /* keepsEarlier= */ !isAgreed());
+      boolean isDisputed =
+          trust == Trust.KEPT && peers.asksArbiters() && peers.recent().anyMatch(this::differs);
+      peers.choose(map, /* keepsEarlier= */ !isAgreed(), isDisputed);
       peers.askAll();
       review();
     } else if (nowMillis - DISPUTE_WAIT_MILLIS >= disputedAtMillis) {
@@ -367,7 +424,10 @@ public final class ClusterClock implements Clock {
     disputedAtMillis = NEVER;
     List<Reading> kept = peers.valid().filter(this::keepsTime).map(Heard::time).toList();
     if (trust == Trust.KEPT) {
-      stayWithPeers(kept);
+      // By the votes of a few neighbours, a minority's drift would spread.
+      if (peers.asksArbiters()) {
+        stayWithPeers();
+      }
       machinesMajority().ifPresent(this::followRateOf);
       warnOfOwnClock();
     } else if (!kept.isEmpty()) {
@@ -382,12 +442,10 @@ public final class ClusterClock implements Clock {
     }
   }
 
-  private void stayWithPeers(List<Reading> kept) {
+  private void stayWithPeers() {
     List<Reading> times =
-        Stream.concat(
-                Stream.of(current()),
-                kept.stream().map(time -> Reading.exact(time.nearestTo(offsetMillis))))
-            .toList();
+        peers.votes(
+            current(), this::keepsTime, each -> Reading.exact(each.time().nearestTo(offsetMillis)));
     Reading agreed = TimeVote.amongKept(times);
     if (agreed.offsetMillis() - offsetMillis > TOLERANCE_MILLIS) {
       pauseFoundAtMillis = monotonicMillis();
@@ -445,11 +503,14 @@ public final class ClusterClock implements Clock {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the main thread writes it.
   private void moveBy(long millis) {
     offsetMillis += millis;
+    if (millis > TOLERANCE_MILLIS) {
+      catchUps++;
+    }
   }
 
   private void moveTo(long nextOffsetMillis, String what) {
     long stepMillis = nextOffsetMillis - offsetMillis;
-    offsetMillis = nextOffsetMillis;
+    moveBy(stepMillis);
     if (Math.abs(stepMillis) > TOLERANCE_MILLIS) {
       LOG.warn("This node's time moves by {} ms, to {}", stepMillis, what);
       // The question shows the new time to any peer that is behind it.
@@ -531,6 +592,11 @@ public final class ClusterClock implements Clock {
 
   private boolean disputes(Heard peer) {
     return keepsTime(peer) && !peer.time().agreesWith(current());
+  }
+
+  private boolean differs(Heard peer) {
+    return keepsTime(peer)
+        && Math.abs(peer.time().nearestTo(offsetMillis) - offsetMillis) > DIFFERENCE_MILLIS_MAX;
   }
 
   private boolean isAhead(Reading time) {

@@ -14,12 +14,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a few peers for their clocks, in numbered rounds, and holds their latest answers. */
 final class PeerClocks {
   private static final int PEERS_ASKED_MAX = 4;
+  private static final int ARBITERS_MAX = 31;
+  private static final int CHILDREN_PER_PARENT = 32;
   private static final long ROUND_TRIP_MILLIS_MAX = 1_000;
   private static final long ANSWER_LIFE_MILLIS = 3_000;
 
@@ -40,6 +44,10 @@ final class PeerClocks {
   private final long boot;
   private final Set<Integer> asked = new LinkedHashSet<>();
   private final Map<Integer, Heard> heard = new TreeMap<>();
+
+  /** The same live members at every node: all of them, or an even sample. This may be one. */
+  private List<Integer> arbiters = List.of();
+
   private long round;
   private long firstValidRound;
   private long askedAtMillis;
@@ -51,9 +59,23 @@ final class PeerClocks {
     boot = platform.random().nextLong();
   }
 
-  /** Prefers live nodes that share a group with this one, and so a connection. */
-  void choose(ClusterMap map, boolean keepsEarlier) {
+  /**
+   * One peer is this node's parent in a tree of all live members, so that any difference between
+   * two parts of the cluster is seen. For the others it prefers live nodes that share a group with
+   * this one, and so a connection.
+   */
+  void choose(ClusterMap map, boolean keepsEarlier, boolean isDisputed) {
     int self = platform.self();
+    List<Integer> live =
+        map.members().stream()
+            .filter(member -> !member.down())
+            .map(ClusterMap.Member::id)
+            .sorted()
+            .toList();
+    int count = Math.min(live.size(), ARBITERS_MAX);
+    arbiters = IntStream.range(0, count).mapToObj(i -> live.get(i * live.size() / count)).toList();
+    int place = live.indexOf(self);
+    int parent = place <= 0 ? self : live.get((place - 1) / CHILDREN_PER_PARENT);
     Set<Integer> partners = new HashSet<>();
     map.groups().stream()
         .filter(group -> group.replicas().contains(self))
@@ -63,6 +85,7 @@ final class PeerClocks {
             .filter(member -> member.id() != self)
             .sorted(
                 Comparator.comparing(ClusterMap.Member::down)
+                    .thenComparing(member -> member.id() != parent)
                     .thenComparing(member -> !partners.contains(member.id()))
                     .thenComparingInt(member -> Math.abs(member.id() - self)))
             .limit(PEERS_ASKED_MAX)
@@ -72,7 +95,19 @@ final class PeerClocks {
       asked.clear();
     }
     asked.addAll(chosen);
+    if (isDisputed) {
+      askArbitersToo();
+    }
     heard.keySet().retainAll(asked);
+  }
+
+  /** From the next round until peers are next chosen. */
+  void askArbitersToo() {
+    arbiters.stream().filter(node -> node != platform.self()).forEach(asked::add);
+  }
+
+  boolean asksArbiters() {
+    return arbiters.stream().allMatch(node -> node == platform.self() || asked.contains(node));
   }
 
   /** Whether the node is new among those that are asked. */
@@ -141,12 +176,37 @@ final class PeerClocks {
 
   /** One for each peer that has answered lately, even before {@link #startOver}. */
   Stream<Heard> recent() {
-    long sinceMillis = machine.monotonicMillis() - ANSWER_LIFE_MILLIS;
-    return heard.values().stream().filter(each -> each.atMillis() >= sinceMillis);
+    return heard.values().stream().filter(this::isRecent);
   }
 
   Stream<Heard> valid() {
-    return recent().filter(each -> each.round() >= firstValidRound);
+    return heard.values().stream().filter(this::isValid);
+  }
+
+  private boolean isRecent(Heard answer) {
+    return machine.monotonicMillis() - answer.atMillis() <= ANSWER_LIFE_MILLIS;
+  }
+
+  private boolean isValid(Heard answer) {
+    return answer.round() >= firstValidRound && isRecent(answer);
+  }
+
+  /**
+   * The times that decide this node's. Every node must count the same ones, so where the arbiters
+   * are a sample only theirs count, unless most of them are out of reach.
+   */
+  List<Reading> votes(Reading own, Predicate<Heard> counts, Function<Heard, Reading> time) {
+    Map<Integer, Reading> all = new TreeMap<>(Map.of(platform.self(), own));
+    heard.forEach((node, answer) -> {
+      if (isValid(answer) && counts.test(answer)) {
+        all.put(node, time.apply(answer));
+      }
+    });
+    boolean isSample = arbiters.size() == ARBITERS_MAX;
+    if (isSample && arbiters.stream().filter(all::containsKey).count() > ARBITERS_MAX / 2) {
+      all.keySet().retainAll(arbiters);
+    }
+    return List.copyOf(all.values());
   }
 
   boolean haveAllAnswered() {

@@ -82,12 +82,12 @@ final class TimeVote {
 
   /**
    * The right one of the times that nodes keep. Two that drift are put together again every second,
-   * so if they are far apart then the earlier one has stood still.
+   * so if the two middle ones are far apart then the earlier has stood still.
    */
   static Reading amongKept(List<Reading> times) {
-    return times.size() == 2 && !times.getFirst().agreesWith(times.getLast())
-        ? times.stream().max(BY_TIME).orElseThrow()
-        : median(times);
+    Reading earlier = median(times);
+    Reading later = times.stream().sorted(BY_TIME).toList().get(times.size() / 2);
+    return earlier.agreesWith(later) ? earlier : later;
   }
 
   /** The earlier of two middles, as a late job does less harm than an early one. */
