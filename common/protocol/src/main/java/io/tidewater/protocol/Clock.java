@@ -27,6 +27,11 @@ public interface Clock {
     return monotonicNanos();
   }
 
+  /** How often {@link #wallMillis} has been found far behind, and moved forward. */
+  default long catchUps() {
+    return 0;
+  }
+
   /** Nanoseconds from an arbitrary origin, for timeouts. It never goes back. */
   long monotonicNanos();
 

@@ -19,12 +19,26 @@ public sealed interface ConsensusMessage extends Message {
     return messages().stream().anyMatch(message -> message instanceof RaftMessage.Ack);
   }
 
-  /** Everything small. It has its own connection, and so may overtake entries. */
+  /**
+   * Everything small. It has its own connection, and so may overtake entries.
+   *
+   * @param sentAtMillis the sender's cluster time, if it acknowledges anything. That shows a leader
+   *     whose clocks have stood still before it commits what it dated by them
+   */
   @Tag(120)
   record Urgent(
       List<RaftMessage> messages,
-      @Extension(value = 1110, advisory = true) @Nullable List<Run> runs)
-      implements ConsensusMessage {}
+      @Extension(value = 1110, advisory = true) @Nullable List<Run> runs,
+      @Extension(value = 7000, advisory = true) @Nullable Long sentAtMillis)
+      implements ConsensusMessage {
+    public Urgent(List<RaftMessage> messages, @Nullable List<Run> runs) {
+      this(messages, runs, null);
+    }
+
+    public Urgent sentAt(long millis) {
+      return new Urgent(messages, runs, millis);
+    }
+  }
 
   /** Only {@link RaftMessage.Append}s. */
   @Tag(121)

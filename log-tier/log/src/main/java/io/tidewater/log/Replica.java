@@ -147,6 +147,9 @@ final class Replica implements StateMachine {
     if (walPosition == UNWRITTEN) {
       provenance.runAheadTo(index);
     }
+    if (leader != null) {
+      leader.beforeApplying();
+    }
     store.apply(index, entry, walPosition, foreseen::leaveUnfinished);
     if (leader != null) {
       attachIfOpen(leader);

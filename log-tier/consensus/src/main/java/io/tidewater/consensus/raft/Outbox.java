@@ -3,6 +3,7 @@ package io.tidewater.consensus.raft;
 import io.tidewater.consensus.ConsensusMessage;
 import io.tidewater.consensus.Run;
 import io.tidewater.platform.Network;
+import io.tidewater.protocol.Clock;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ final class Outbox {
   private record Help(int node, int group, Class<?> kind) {}
 
   private final Network network;
+  private final Clock clock;
   private final Runs runs;
   private final TreeMap<Integer, List<RaftMessage>> urgent = new TreeMap<>();
   private final TreeMap<Integer, Appends> appends = new TreeMap<>();
@@ -33,8 +35,9 @@ final class Outbox {
   /** What lets a run settle waits until that run is stored here. */
   private final Map<Help, RaftMessage> held = new LinkedHashMap<>();
 
-  Outbox(Network network, Runs runs) {
+  Outbox(Network network, Clock clock, Runs runs) {
     this.network = network;
+    this.clock = clock;
     this.runs = runs;
   }
 
@@ -64,8 +67,10 @@ final class Outbox {
 
   void flush() {
     releaseIfStored();
-    urgent.forEach((node, messages) ->
-        network.send(node, new ConsensusMessage.Urgent(messages, runsToTell())));
+    urgent.forEach((node, messages) -> {
+      var batch = new ConsensusMessage.Urgent(messages, runsToTell());
+      network.send(node, batch.acknowledges() ? batch.sentAt(clock.passedMillis()) : batch);
+    });
     urgent.clear();
     appends.forEach((node, pending) ->
         network.send(node, new ConsensusMessage.Replication(pending.messages, runsToTell())));

@@ -33,7 +33,7 @@ public final class RaftNode {
     time = new RunningTime(platform.clock());
     wal = new Wal(platform, time, walBytesMax);
     runs = new Runs(platform);
-    outbox = new Outbox(platform.network(), runs);
+    outbox = new Outbox(platform.network(), platform.clock(), runs);
     sharedSync = new SharedSync(platform);
   }
 

@@ -88,6 +88,9 @@ public final class Proposals {
 
   private record Added(Name name, long sequence, Job job, int length) {}
 
+  /** A record that is not yet applied, as the decisions so far leave it. */
+  record Unapplied(JobRef ref, Job job) {}
+
   /** Hears of each decision about a job as it is made. */
   public interface Watcher {
     /** For a job that has no status, or only its due time. */
@@ -113,6 +116,7 @@ public final class Proposals {
     long firstSequence;
     long skippedBelow;
     boolean metBeat;
+    boolean hasRestored;
     long proposedAtNanos;
     int statusBytes;
     long index;
@@ -359,6 +363,7 @@ public final class Proposals {
     sealIfFull();
     boolean isAsNew = job.batch() == null && state.equals(Waiting.of(job));
     addToChange(job.asVersion(null), isAsNew ? firstStateOf(job) : state);
+    open().hasRestored = true;
     forgetWhoSucceedsWhom();
   }
 
@@ -378,6 +383,12 @@ public final class Proposals {
         0,
         Tenants.orNull(Tenants.numberOf(job.tenant())),
         OrderedId.isOne(job.id()) ? true : null);
+  }
+
+  /** Gives a stand-in that is not yet applied a later end. */
+  void prolong(Unapplied standIn, JobState.Remembered state) {
+    beginChangeOf(standIn.ref());
+    addStatus(standIn.ref().with(Status.of(state, standIn.job()).with(standIn.ref().facts())));
   }
 
   void setState(JobRef job, JobState state) {
@@ -573,9 +584,10 @@ public final class Proposals {
   /** The latest job or stand-in with this ID that is not yet applied, as decisions leave it. */
   public @Nullable JobRef addedWithId(String queue, String id) {
     Added added = addedById.get(new Name(queue, id));
-    if (added == null) {
-      return null;
-    }
+    return added == null ? null : currentOf(added);
+  }
+
+  private @Nullable JobRef currentOf(Added added) {
     Job job = added.job();
     Status first = Status.ifDelayed(job.enqueuedAtMillis(), job.dueAtMillis());
     return current(refOf(added.sequence(), job, added.length(), first));
@@ -609,8 +621,36 @@ public final class Proposals {
   }
 
   private List<Proposal> unapplied() {
-    return Stream.concat(Stream.ofNullable(open), Stream.concat(unsent.stream(), inFlight.stream()))
+    return Stream.concat(Stream.concat(inFlight.stream(), unsent.stream()), Stream.ofNullable(open))
         .toList();
+  }
+
+  /** In the order of their numbers. It leaves out the entries that bring jobs with a past. */
+  List<Unapplied> unappliedRecords() {
+    List<Unapplied> records = new ArrayList<>();
+    for (Proposal proposal : unapplied()) {
+      for (Added added : proposal.hasRestored ? List.<Added>of() : proposal.added) {
+        JobRef ref = currentOf(added);
+        if (ref != null) {
+          records.add(new Unapplied(ref, added.job()));
+        }
+      }
+    }
+    return records;
+  }
+
+  List<Finished> unappliedEnds() {
+    return unapplied().stream().flatMap(proposal -> proposal.ended.stream()).toList();
+  }
+
+  /** Every answer that waits for a commit now waits for that of all decisions so far. */
+  void putOffAnswers() {
+    List<Runnable> answers = new ArrayList<>();
+    for (Proposal proposal : unapplied()) {
+      answers.addAll(proposal.afterCommit);
+      proposal.afterCommit.clear();
+    }
+    open().afterCommit.addAll(answers);
   }
 
   /** It changes whenever a dead letter changes or goes, and differs from one leader to the next. */

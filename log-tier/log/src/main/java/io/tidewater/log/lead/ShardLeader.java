@@ -215,6 +215,7 @@ public final class ShardLeader implements Issuer.Host {
   private final List<Janitor> forgetters;
   private final EndingPayloads endingPayloads;
   private final FifoDelays fifoDelays;
+  private final EarlyDates earlyDates;
   private @Nullable Listener relay;
   private boolean wasClosed;
   private boolean isStandby;
@@ -401,6 +402,7 @@ public final class ShardLeader implements Issuer.Host {
         List.of(
             new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, true),
             new Janitor(store, proposals, Sequences.Kind.REMEMBERED, expired, forget, false));
+    earlyDates = new EarlyDates(proposals, transitions, platform.clock());
     fifoDelays = new FifoDelays(store, proposals, transitions, hashRange, this::relay, clock);
     endingPayloads = new EndingPayloads(store, proposals, transitions, policies, localIds);
   }
@@ -557,6 +559,10 @@ public final class ShardLeader implements Issuer.Host {
     wasClosed = policies().isClosed();
   }
 
+  public void beforeApplying() {
+    earlyDates.mend();
+  }
+
   public void applied(long index) {
     standbys.applied(index);
     proposals.applied(index);
@@ -605,6 +611,7 @@ public final class ShardLeader implements Issuer.Host {
       proposals.flush();
       return;
     }
+    earlyDates.mend();
     bounds.flush();
     settlement.flush();
     moves.flush();

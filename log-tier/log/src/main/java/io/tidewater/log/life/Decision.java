@@ -69,6 +69,11 @@ public record Decision(boolean accepted, Change change, Count count, @Nullable L
 
   public record LeaseEnd(long leaseId, Action action) {}
 
+  /** The job leaves no trace but this copy of itself. */
+  public static Decision replacingWith(Job copy) {
+    return to(new Exit(null, null, copy, null));
+  }
+
   static Decision to(Change change) {
     return new Decision(true, change, Count.NOTHING, null);
   }

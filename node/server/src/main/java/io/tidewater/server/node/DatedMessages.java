@@ -1,6 +1,7 @@
 package io.tidewater.server.node;
 
 import io.tidewater.control.ClusterClock;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.SqsLabels;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Holds back a message that a shard will judge by the time, until peers have confirmed this node's.
  * Nothing on a machine shows that it was paused with its clocks, and a wait that it dated by them
  * would be short by the pause. Plain enqueues, completions and a lease's first record, which are
- * most messages, do not wait.
+ * most messages, do not wait: the followers' acknowledgements show the pause, and the leader dates
+ * them again before it answers.
  */
 final class DatedMessages {
   /** Shorter than the silence that ends a dispatcher's session. */
@@ -142,7 +144,12 @@ final class DatedMessages {
   }
 
   private boolean isDated(Outcome outcome) {
-    return outcome.action() != Outcome.Action.COMPLETE;
+    return outcome.action() != Outcome.Action.COMPLETE || hasPeersButNoFollowers();
+  }
+
+  private boolean hasPeersButNoFollowers() {
+    ClusterMap map = topology.get().map();
+    return map.copies() == 1 && map.members().size() > 1;
   }
 
   private boolean isDated(NewJob job) {
@@ -160,6 +167,8 @@ final class DatedMessages {
     }
     return job.delayMillis() > 0
         || job.awaits() != null
+        || job.runsAgain()
+        || hasPeersButNoFollowers()
         || job.expiresInMillis() > 0
         || expiringQueues.contains(job.queue())
         || (job.sqs() != null

@@ -372,6 +372,7 @@ public final class Node implements Side {
     @Override
     public boolean isAtRest() {
       return !stop.hasBegun()
+          && awaitingTime.isEmpty()
           && dated.isAtRest()
           && consensus.isAtRest()
           && relays.isAtRest()
@@ -417,9 +418,15 @@ public final class Node implements Side {
       }
     }
 
-    /** A node must not come to lead by a wrong clock. What does not fit is sent again. */
+    /**
+     * A node must not come to lead by a wrong clock, nor commit what it has dated by one. What does
+     * not fit is sent again.
+     */
     private void receiveOnceTimeIsAgreed(int from, ConsensusMessage message) {
-      if (clock.isAgreed()) {
+      if (message instanceof ConsensusMessage.Urgent urgent && urgent.sentAtMillis() != null) {
+        clock.compareWith(from, urgent.sentAtMillis());
+      }
+      if (isTimeAgreed()) {
         consensus.receive(from, message);
       } else {
         clock.consult(from);
@@ -482,8 +489,12 @@ public final class Node implements Side {
       }
     }
 
+    private boolean isTimeAgreed() {
+      return clock.isAgreed() && !clock.isInDoubt();
+    }
+
     private void flushMachines() {
-      while (clock.isAgreed() && !awaitingTime.isEmpty()) {
+      while (!awaitingTime.isEmpty() && isTimeAgreed()) {
         awaitingTime.remove().run();
       }
       dated.flush();
