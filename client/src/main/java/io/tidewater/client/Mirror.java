@@ -18,13 +18,23 @@ import io.tidewater.transport.Addresses;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a cluster the standby of another, and promotes it. Each call can be repeated. Blocking. */
 public final class Mirror {
+  /** The code of the error with which a promotion that would lose jobs is refused. */
+  public static final String CANNOT_PROMOTE = "cannot_promote";
+
   private static final long POLL_MILLIS = 100;
+
+  /** A failover at either cluster is over by then. */
+  private static final long OBSTACLE_MILLIS_MAX = 3_000;
+
+  private static final String GIVEN_UP =
+      "somebody has given the promotion up, or opened the primary";
 
   private final Admin admin;
 
@@ -94,30 +104,130 @@ public final class Mirror {
   }
 
   /**
-   * Has this standby take its primary's place, and returns once it serves. It first closes the
-   * primary and fetches the rest, and so loses nothing.
-   *
-   * @param mayForce whether to go on without a primary that is silent for a few seconds. The result
-   *     then has the lag that was lost
+   * Has this standby take its primary's place, and returns once it serves. It waits until it has
+   * caught up, closes the primary and fetches the rest, and so loses nothing. If something is in
+   * the way, or its patience ends, it gives the promotion up and throws.
    */
-  public MirrorStatus promote(boolean mayForce, Duration patience) throws InterruptedException {
-    MirrorStatus before = status().orElseThrow(Mirror::noStandby);
-    if (before.state() == State.STARTING || before.state() == State.COPYING) {
+  public MirrorStatus promote(Duration patience) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    MirrorStatus before = promotable();
+    if (before.state() == State.PROMOTED) {
+      return before;
+    }
+    if (before.state() == State.FOLLOWING && !before.obstacles().isEmpty()) {
+      MirrorStatus checked = watch(now -> now.obstacles().isEmpty(), startNanos, patience);
+      if (!checked.obstacles().isEmpty()) {
+        throw hindered("the standby is not promoted: " + reasonOf(checked));
+      }
+    }
+    editPromotion(now -> now.promoting(now.mayForce()));
+    MirrorStatus last =
+        watch(
+            now -> now.state() == State.PROMOTED || present().stage() == Stage.FOLLOWING,
+            startNanos,
+            patience);
+    if (last.state() == State.PROMOTED) {
+      return last;
+    }
+    if (present().stage() == Stage.FOLLOWING) {
+      throw refusal(GIVEN_UP);
+    }
+    // Somebody may have forced it meanwhile.
+    editPromotion(now -> now.mayForce() ? now : now.abandoned());
+    if (present().stage() != Stage.FOLLOWING) {
+      return await(now -> now.state() == State.PROMOTED, patience);
+    }
+    MirrorStatus after =
+        watch(now -> !isReopening(now), System.nanoTime(), Duration.ofMillis(OBSTACLE_MILLIS_MAX));
+    throw hindered(
+        "the promotion was given up: %s. %s"
+            .formatted(
+                reasonOf(last),
+                isReopening(after)
+                    ? "If it has closed the primary, the standby opens that as soon as it reaches it"
+                    : "The primary is as it was before"));
+  }
+
+  /**
+   * As {@code promote(patience)}, but it is neither refused nor given up.
+   *
+   * @param forces whether to go on without the primary, if the promotion does not end in a few
+   *     seconds. The result then has the lag that was lost. Otherwise it waits for the primary, and
+   *     goes on doing so when the patience has ended
+   */
+  public MirrorStatus promote(boolean forces, Duration patience) throws InterruptedException {
+    if (promotable().state() != State.PROMOTED) {
+      editPromotion(now -> now.promoting(forces));
+    }
+    MirrorStatus last =
+        await(
+            now -> now.state() == State.PROMOTED || present().stage() == Stage.FOLLOWING, patience);
+    if (last.state() != State.PROMOTED) {
+      throw refusal(GIVEN_UP);
+    }
+    return last;
+  }
+
+  /** Gives up a promotion that has not ended, and returns once the primary is open again. */
+  public MirrorStatus abandon(Duration patience) throws InterruptedException {
+    editPromotion(Mirroring::abandoned);
+    if (present().stage() == Stage.PROMOTED) {
+      throw refusal("the promotion has ended, and cannot be undone");
+    }
+    return await(now -> !isReopening(now), patience);
+  }
+
+  private MirrorStatus promotable() {
+    MirrorStatus status = status().orElseThrow(Mirror::noStandby);
+    if (status.state() == State.STARTING || status.state() == State.COPYING) {
       throw refusal(
           "some shard has no whole copy of the primary's yet, or does not answer, so nothing could"
               + " be promised; wait until `tidewater mirror status` shows a lag");
     }
-    if (before.state() != State.PROMOTED) {
-      try {
-        edit(now -> now == null ? null : now.promoting(mayForce));
-      } catch (TidewaterException e) {
-        // The shards that have it need not wait for the others.
-        if (!e.code().equals(Failure.NOT_IN_FORCE)) {
-          throw e;
-        }
+    return status;
+  }
+
+  private void editPromotion(UnaryOperator<Mirroring> step) {
+    try {
+      edit(now -> now == null ? null : step.apply(now));
+    } catch (TidewaterException e) {
+      // Control acts on it as soon as it is stored.
+      if (!e.code().equals(Failure.NOT_IN_FORCE)) {
+        throw e;
       }
     }
-    return await(now -> now.state() == State.PROMOTED, patience);
+  }
+
+  /** Returns the status once it is done, an obstacle has lasted, or the patience has ended. */
+  private MirrorStatus watch(Predicate<MirrorStatus> isDone, long startNanos, Duration patience)
+      throws InterruptedException {
+    long clearAtNanos = System.nanoTime();
+    while (true) {
+      MirrorStatus status = status().orElseThrow(Mirror::noStandby);
+      long now = System.nanoTime();
+      clearAtNanos = status.obstacles().isEmpty() ? now : clearAtNanos;
+      if (isDone.test(status)
+          || now - clearAtNanos > TimeUnit.MILLISECONDS.toNanos(OBSTACLE_MILLIS_MAX)
+          || now - startNanos > patience.toNanos()) {
+        return status;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+  }
+
+  private static TidewaterException hindered(String reason) {
+    return new TidewaterException.NotDone(CANNOT_PROMOTE, reason);
+  }
+
+  /** The map that a status was made from may be older than the edit. */
+  private boolean isReopening(MirrorStatus status) {
+    return status.state() == State.PROMOTING || present().trouble().equals(Mirroring.REOPENING);
+  }
+
+  private static String reasonOf(MirrorStatus status) {
+    return status.obstacles().isEmpty()
+        ? "the standby did not catch up in the time that it was given"
+        : String.join("; ", status.obstacles());
   }
 
   /**
@@ -132,7 +242,9 @@ public final class Mirror {
     // Also if it seems closed, as an earlier edit may not yet be in force.
     change(
         Replaced.POLICY,
-        closed == null ? Replaced.closingFor(0) : PolicyChange.replacing(closed, closed));
+        closed == null
+            ? Replaced.changing(map, Replaced.BY_OPERATOR)
+            : PolicyChange.replacing(closed, closed));
   }
 
   private Mirroring present() {

@@ -1,18 +1,24 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes that keep a cluster's format from raising itself. Each list names only the first few.
  *
  * @param awaited members that are not known to be running this release
  * @param holding members that run with {@code --hold-format}
+ * @param awaitsStandby set if a standby is not known to have the newest format
  */
-public record FormatWait(List<Integer> awaited, List<Integer> holding) {
-  public static final FormatWait NONE = new FormatWait(List.of(), List.of());
+public record FormatWait(
+    List<Integer> awaited,
+    List<Integer> holding,
+    @Extension(value = 7101, advisory = true) @Nullable Boolean awaitsStandby) {
+  public static final FormatWait NONE = new FormatWait(List.of(), List.of(), null);
 
   /** The format is held while this policy exists. */
   public static final TypeName HOLD = new TypeName("tidewater.format", "hold");
@@ -37,6 +43,11 @@ public record FormatWait(List<Integer> awaited, List<Integer> holding) {
     List<String> reasons = new ArrayList<>();
     if (!awaited.isEmpty()) {
       reasons.add("waits for " + named(awaited) + " to run this release or be removed");
+    }
+    if (awaitsStandby != null) {
+      reasons.add(
+          "waits for its standby to be upgraded (if that is gone, run `tidewater node"
+              + " raise-format`)");
     }
     if (!holding.isEmpty()) {
       reasons.add("is held by --hold-format on " + named(holding));

@@ -42,6 +42,8 @@ import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.mirror.CopyProgress;
+import io.tidewater.protocol.mirror.OlderStandby;
 import io.tidewater.protocol.mirror.Primary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,6 +58,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A node's shard replicas. */
 public final class LogTier implements Component {
@@ -239,6 +242,18 @@ public final class LogTier implements Component {
         .map(ClusterMap.Split::child)
         .filter(child -> replicas.containsKey(child) && replicas.get(child).leadsOpenShard())
         .toList();
+  }
+
+  public @Nullable CopyProgress copyProgressOf(int shard) {
+    Replica replica = replicas.get(shard);
+    return replica == null ? null : replica.copyProgress();
+  }
+
+  public OlderStandby olderStandbyOf(int shard) {
+    Replica replica = replicas.get(shard);
+    return replica == null || policies.topology().map().hasFormat(ClusterMap.FORMAT_MAX)
+        ? OlderStandby.NONE
+        : replica.olderStandby();
   }
 
   /** The children that will never get a range, by the word of their leader or their parent's. */

@@ -26,7 +26,6 @@ import io.tidewater.log.store.checkpoint.Checkpointer;
 import io.tidewater.log.store.checkpoint.LogFirst;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.LogEntry;
-import io.tidewater.log.store.entry.Mirrored;
 import io.tidewater.platform.Activity;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
@@ -37,7 +36,9 @@ import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.mirror.CopyProgress;
 import io.tidewater.protocol.mirror.Mirroring;
+import io.tidewater.protocol.mirror.OlderStandby;
 import io.tidewater.protocol.mirror.Primary;
 import io.tidewater.protocol.mirror.ShardCopy;
 import java.util.List;
@@ -413,14 +414,15 @@ final class Replica implements StateMachine {
   }
 
   private @Nullable ShardCopy copyStats() {
-    Mirrored state = store.notes().mirrored();
-    return standby == null && state.equals(Mirrored.NOTHING)
-        ? null
-        : new ShardCopy(
-            state.snapshot().asOfMillis(),
-            state.snapshot().isLast(),
-            state.openedAtMillis(),
-            standby == null ? "" : standby.trouble());
+    return StandbyShard.statsOf(store, standby, context.policies().get().mirroring());
+  }
+
+  @Nullable CopyProgress copyProgress() {
+    return standby == null ? null : standby.progress();
+  }
+
+  OlderStandby olderStandby() {
+    return leader == null ? OlderStandby.UNKNOWN : leader.olderStandby();
   }
 
   private Set<Integer> nodesWithFiles() {

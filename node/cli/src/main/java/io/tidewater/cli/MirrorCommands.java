@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import io.tidewater.client.Mirror;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import io.tidewater.gateway.json.StatsForms;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Option;
       MirrorCommands.Start.class,
       MirrorCommands.Status.class,
       MirrorCommands.Promote.class,
+      MirrorCommands.Abandon.class,
       MirrorCommands.Close.class
     })
 final class MirrorCommands {
@@ -32,7 +34,11 @@ final class MirrorCommands {
           case STARTING -> "This standby has yet to reach " + primary + ".";
           case COPYING -> "This standby of " + primary + " has no whole copy yet.";
           case FOLLOWING -> "This standby of " + primary + " is " + lagOf(status) + " behind.";
-          case PROMOTING -> "This standby of " + primary + " is being promoted.";
+          case PROMOTING ->
+              "This standby of "
+                  + primary
+                  + " is being promoted"
+                  + (status.isPrimaryClosed() ? ", and has closed it." : ".");
           case PROMOTED -> outcomeOf(status, primary);
         });
     status.troubles().forEach(trouble -> lines.add("  " + Text.printable(trouble)));
@@ -47,16 +53,21 @@ final class MirrorCommands {
     if (status.lostNothing()) {
       return "Promoted, and nothing was lost. The old primary is closed.";
     }
+    String advice =
+        status.isPrimaryClosed()
+            ? "The old primary is closed. Merge a backup of it to get its last jobs."
+            : "If the old primary returns, close it at once:\n\n"
+                + "    tidewater mirror close --yes --servers "
+                + ClusterOptions.quoted(primary);
     return """
     Promoted without the primary. It has all that was confirmed until %s, which is %s before.
-    Later work is lost, or runs again. If the old primary returns, close it at once:
-
-        tidewater mirror close --yes --servers %s\
+    Later work is lost, or runs again. %s\
     """
-        .formatted(
-            Instant.ofEpochMilli(Objects.requireNonNullElse(status.asOfMillis(), 0L)),
-            lagOf(status),
-            ClusterOptions.quoted(primary));
+        .formatted(asOf(status), lagOf(status), advice);
+  }
+
+  private static Instant asOf(MirrorStatus status) {
+    return Instant.ofEpochMilli(Objects.requireNonNullElse(status.asOfMillis(), 0L));
   }
 
   @Command(
@@ -107,28 +118,70 @@ final class MirrorCommands {
       name = "promote",
       header = "Have a standby take its primary's place, for good.",
       description =
-          "It closes the primary first, and loses nothing. If that does not answer for a few"
-              + " seconds, it goes on without it, and says how much is lost.")
+          "It catches up, closes the primary and fetches the rest, and so loses nothing. If it"
+              + " cannot, it leaves the primary open, and says why.")
   static final class Promote extends ClientCommand {
     @Option(names = "--yes", description = "Confirm it, as it cannot be undone.")
     private boolean confirmed;
 
-    @Option(names = "--no-force", description = "Wait for the primary, however long it is silent.")
+    @Option(
+        names = "--force",
+        description = "After a few seconds, go on without the primary, and lose the lag.")
+    private boolean forces;
+
+    @Option(names = "--no-force", description = "Wait for the primary, however long that takes.")
     private boolean waits;
 
     @Override
     boolean run(Tidewater client) throws InterruptedException {
+      if (forces && waits) {
+        throw UserError.misuse("give --force or --no-force, not both");
+      }
       if (!confirmed) {
         throw UserError.misuse("a promotion cannot be undone; add --yes to confirm it");
       }
+      Mirror mirror = client.admin().mirror();
       try {
-        MirrorStatus status = client.admin().mirror().promote(!waits, timeout());
+        MirrorStatus status =
+            forces || waits ? mirror.promote(forces, timeout()) : mirror.promote(timeout());
         output.print(StatsForms.of(status), describe(status));
         return true;
       } catch (TidewaterException.Unknown e) {
-        output.note("The promotion may go on by itself. Run this again to see it end.");
+        output.note(
+            "The promotion may go on by itself. Run this again to see it end, or `tidewater mirror"
+                + " abandon` to give it up.");
+        throw e;
+      } catch (TidewaterException.NotDone e) {
+        if (!e.code().equals(Mirror.CANNOT_PROMOTE)) {
+          throw e;
+        }
+        output.note(adviceOn(mirror.status().orElseThrow()));
         throw e;
       }
+    }
+
+    private static String adviceOn(MirrorStatus status) {
+      return """
+      To wait until nothing is lost, add --no-force. To go on without the primary, run this at the standby:
+
+          tidewater mirror promote --yes --force
+
+      That loses what was confirmed after %s, which is the last %s.\
+      """
+          .formatted(asOf(status), lagOf(status));
+    }
+  }
+
+  @Command(
+      name = "abandon",
+      header = "Give up a promotion that has not ended.",
+      description = "The standby opens the primary again, and follows it. Nothing is lost.")
+  static final class Abandon extends ClientCommand {
+    @Override
+    boolean run(Tidewater client) throws InterruptedException {
+      MirrorStatus status = client.admin().mirror().abandon(timeout());
+      output.print(StatsForms.of(status), describe(status));
+      return true;
     }
   }
 

@@ -9,6 +9,7 @@ import io.tidewater.client.Schedules;
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.mirror.MirrorStatus;
 import io.tidewater.server.PrimaryAccess;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +61,9 @@ final class MirrorCommandTest {
 
       Run.on(standby, "", "mirror", "start", "--from", from).failedWith("token is not valid");
       assertThat(next.admin().mirror().status()).isEmpty();
-      Files.writeString(token, primary.access().token() + "\n");
+      Files.writeString(token, primary.access().token(), StandardCharsets.UTF_16);
+      Run.on(standby, "", "mirror", "start", "--from", from).failedWith(token + " is not text");
+      Files.writeString(token, "\uFEFF" + primary.access().token() + "\r\n");
       Run.on(standby, "", "mirror", "start", "--from", from).ok();
       awaitCopy(next);
       assertThat(Run.on(standby, "", "status").ok()).contains("is a standby", "behind");
@@ -78,6 +81,7 @@ final class MirrorCommandTest {
       assertThat(next.admin().policy("mail", "*").own().leaseMillis()).isEqualTo(7_000);
       assertThat(next.admin().schedules()).containsOnlyKeys("yearly");
       assertThat(next.enqueue("t", "").isSaved()).isTrue();
+      Run.on(standby, "", "mirror", "abandon").failedWith("cannot be undone");
     }
   }
 
@@ -94,7 +98,10 @@ final class MirrorCommandTest {
         awaitCopy(next);
       }
 
-      String printed = Run.on(standby, "", "mirror", "promote", "--yes").ok();
+      Run.on(standby, "", "mirror", "promote", "--yes").failedWith("promote --yes --force");
+      assertThat(next.admin().mirror().status().orElseThrow().state())
+          .isEqualTo(MirrorStatus.State.FOLLOWING);
+      String printed = Run.on(standby, "", "mirror", "promote", "--yes", "--force").ok();
       assertThat(printed).contains("without the primary");
 
       try (LocalCluster primary = LocalCluster.start(one("primary").firstPort(port));

@@ -13,6 +13,8 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.mirror.CopyProgress;
+import io.tidewater.protocol.mirror.OlderStandby;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
@@ -97,8 +99,18 @@ public sealed interface ControlMessage extends Message {
     }
   }
 
-  /** A group that the sender leads. It names no voters while it is changing them. */
-  record Led(int group, long term, List<Integer> voters) {}
+  /**
+   * A group that the sender leads. It names no voters while it is changing them.
+   *
+   * @param copy null unless it is a standby's shard
+   * @param olderStandby null for {@link OlderStandby#NONE}
+   */
+  record Led(
+      int group,
+      long term,
+      List<Integer> voters,
+      @Extension(value = 7102, advisory = true) @Nullable CopyProgress copy,
+      @Extension(value = 7103, advisory = true) @Nullable OlderStandby olderStandby) {}
 
   /**
    * The answer to a heartbeat, or the leader's news.

@@ -81,7 +81,7 @@ final class Controller {
     long nowMillis = platform.clock().monotonicMillis();
     roster = new Roster(cache.map(), pacing, nowMillis);
     operations = new Operations(platform.self(), platform.clock(), roster, cache.map());
-    mirrorPlan = new MirrorPlan(primary, operations, platform.clock());
+    mirrorPlan = new MirrorPlan(primary, operations, roster, platform.clock());
     plannedAtMillis = nowMillis;
     announcedAtMillis = nowMillis - PLAN_MILLIS;
     LOG.info("Leading the control group in term {}, at map version {}", term, cache.version());

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * Starts those of the planned moves and splits that the nodes can bear now. A move lists the new
@@ -129,18 +130,49 @@ final class Copies {
 
   /** Like any repair, it takes whatever room there is. */
   void splitForLostCopy(Shard parent) {
-    splitAt(parent, middleOf(parent) + 1);
+    List<Integer> replicas =
+        isFreeToSplit(parent) ? placeHalfOf(parent, this::hasAnyRoom) : List.of();
+    if (!replicas.isEmpty()) {
+      splitIfFree(parent, middleOf(parent) + 1, replicas);
+    }
   }
 
-  /** Likewise, at a given hash. */
-  void splitAt(Shard parent, long firstHash) {
-    if (parent.leaving().isEmpty() && !draft.isRegrouped(parent.id())) {
-      List<Integer> replicas =
-          placeHalfOf(parent, (node, bytes) -> placement.staysBelow(1, node, bytes));
-      if (!replicas.isEmpty()) {
-        splitIfFree(parent, firstHash, replicas);
-      }
+  /**
+   * Likewise, at the hash where a standby's primary has split. With too few nodes up, the child
+   * gets its parent's. Returns false if no nodes can take it.
+   */
+  boolean followSplit(Shard parent, long firstHash) {
+    if (!isFreeToSplit(parent)) {
+      return true;
     }
+    List<Integer> replicas = placeHalfOf(parent, this::hasAnyRoom);
+    if (replicas.isEmpty()) {
+      replicas = nodesOfWeakened(parent);
+    }
+    if (!replicas.isEmpty()) {
+      splitIfFree(parent, firstHash, replicas);
+    }
+    return !replicas.isEmpty();
+  }
+
+  /** Those that are up come first. Empty unless a minority is down, and the others have room. */
+  private List<Integer> nodesOfWeakened(Shard parent) {
+    List<Integer> nodes = parent.target();
+    List<Integer> up = nodes.stream().filter(survey::isResponsive).toList();
+    long bytes = placement.roomFor(parent) / 2;
+    boolean fits =
+        up.size() < nodes.size()
+            && 2 * up.size() > nodes.size()
+            && up.stream().allMatch(node -> hasAnyRoom(node, bytes));
+    return fits ? Stream.concat(up.stream(), nodes.stream()).distinct().toList() : List.of();
+  }
+
+  private boolean isFreeToSplit(Shard parent) {
+    return parent.leaving().isEmpty() && !draft.isRegrouped(parent.id());
+  }
+
+  private boolean hasAnyRoom(int node, long bytes) {
+    return placement.staysBelow(1, node, bytes);
   }
 
   private static long middleOf(Shard shard) {

@@ -6,10 +6,13 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.mirror.OlderStandby;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 
-/** Raises the cluster's format as soon as nobody is left who needs the old one. */
+/** Raises the cluster's format as soon as no node or standby is left that needs the old one. */
 final class FormatPlan {
   private static final int NAMED_MAX = 8;
   private static final int FIRST_THAT_MARKS_LETTERS = 6;
@@ -32,13 +35,28 @@ final class FormatPlan {
       // A release that needs the old format speaks another protocol, so none of its nodes voted.
       draft.setFormatVersion(formatMin);
     }
+    OlderStandby standby = olderStandby(draft, roster, clock.monotonicMillis());
     var wait =
         new FormatWait(
-            awaited(draft, roster, clock.monotonicMillis()), first(draft, roster::holdsFormat));
-    if (wait.equals(FormatWait.NONE) && draft.policy(FormatWait.HOLD).equals(Policy.EMPTY)) {
+            awaited(draft, roster, clock.monotonicMillis()),
+            first(draft, roster::holdsFormat),
+            (standby == OlderStandby.SILENT || standby == OlderStandby.HEARD) ? true : null);
+    if (wait.equals(FormatWait.NONE)
+        && standby == OlderStandby.NONE
+        && draft.policy(FormatWait.HOLD).equals(Policy.EMPTY)) {
       draft.setFormatVersion(FORMAT_MAX);
     }
     return wait;
+  }
+
+  /** A standby pulls from every shard, so any one of them knows of it. */
+  static OlderStandby olderStandby(Draft draft, Roster roster, long nowMillis) {
+    return draft.base().shards().isEmpty()
+        ? OlderStandby.NONE
+        : roster.reportsOfLeaders(draft.base(), nowMillis).values().stream()
+            .map(led -> Objects.requireNonNullElse(led.olderStandby(), OlderStandby.NONE))
+            .max(Comparator.naturalOrder())
+            .orElse(OlderStandby.UNKNOWN);
   }
 
   static List<Integer> awaited(Draft draft, Roster roster, long nowMillis) {

@@ -21,8 +21,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a standby's map like its primary's in ranges and settings, and closes the primary for a
- * promotion. It lasts for one term of the control group's leader.
+ * Keeps a standby's map like its primary's in ranges and settings, and takes it through its stages.
+ * It lasts for one term of the control group's leader.
  */
 final class MirrorPlan {
   private static final long READ_MILLIS = 200;
@@ -30,29 +30,29 @@ final class MirrorPlan {
   /** It outlasts a failover of the primary's control group. */
   private static final long SILENCE_MILLIS = 3_000;
 
-  /** How long a primary that answers has to close, before a promotion is forced. */
-  private static final long CLOSING_MILLIS_MAX = 5_000;
-
+  private static final String UNREACHABLE = "the primary cannot be reached: ";
   private static final int POLICY_BYTES_PER_DELTA = 16 << 10;
 
   private final Primary primary;
   private final Operations operations;
+  private final Promotion promotion;
   private final Clock clock;
   private ClusterMap source = ClusterMap.NONE;
   private String failure = "";
   private @Nullable Mirroring seen;
   private long seenVersion;
   private long stageSinceMillis;
+  private long freshAtMillis = Long.MIN_VALUE;
   private long heardAtMillis;
   private long readAtMillis;
   private boolean isReading;
-  private boolean isClosing;
   private boolean hasNews;
 
-  MirrorPlan(Primary primary, Operations operations, Clock clock) {
+  MirrorPlan(Primary primary, Operations operations, Roster roster, Clock clock) {
     this.primary = primary;
     this.operations = operations;
     this.clock = clock;
+    promotion = new Promotion(primary, roster, clock);
     readAtMillis = clock.monotonicMillis();
   }
 
@@ -69,7 +69,9 @@ final class MirrorPlan {
       return isStale || mayChange(now, after)
           ? null
           : new Refusal.Rejected(
-              request.requestId(), "invalid", "only `tidewater mirror` changes this policy");
+              request.requestId(),
+              "invalid",
+              "only this release's `tidewater mirror` changes this policy");
     }
     boolean editsSettings =
         request instanceof ControlRequest.PutLimit
@@ -93,10 +95,12 @@ final class MirrorPlan {
     }
     Mirroring moved =
         (now == null ? Mirroring.unchecked(List.of()) : now).withServers(next.servers());
+    if (now == null) {
+      return next.equals(moved);
+    }
     return next.equals(moved)
-        || (now != null
-            && next.equals(
-                now.primaryId() == 0 ? moved.starting() : moved.promoting(next.mayForce())));
+        || next.equals(moved.abandoned())
+        || next.equals(now.primaryId() == 0 ? moved.starting() : moved.promoting(next.mayForce()));
   }
 
   void tick(ClusterMap map) {
@@ -113,14 +117,6 @@ final class MirrorPlan {
       hasNews = true;
       read(mirroring);
     }
-    if (mirroring.stage() == Stage.PROMOTING
-        && !isClosing
-        && !Replaced.isClosed(source)
-        && source.version() > 0
-        && hasNews) {
-      isClosing = true;
-      primary.close(mirroring, map.clusterId(), () -> isClosing = false);
-    }
   }
 
   private void follow(ClusterMap map, long now) {
@@ -133,7 +129,7 @@ final class MirrorPlan {
     if (latest != null && (seen == null || seen.stage() != latest.stage())) {
       stageSinceMillis = now;
       readAtMillis = now;
-      if (latest.stage() == Stage.PROMOTED) {
+      if (seen != null && seen.stage() == Stage.PROMOTING) {
         // Whether a returning primary is closed must not depend on how soon it returns.
         primary.abandonCalls();
       }
@@ -147,12 +143,13 @@ final class MirrorPlan {
       return;
     }
     isReading = true;
+    long askedAtMillis = clock.monotonicMillis();
     primary.readMap(
         mirroring,
         map -> {
           isReading = false;
           if (seen != null && seen.servers().equals(mirroring.servers())) {
-            receive(map, seen);
+            receive(map, seen, askedAtMillis);
           }
         },
         reason -> {
@@ -161,10 +158,11 @@ final class MirrorPlan {
         });
   }
 
-  private void receive(ClusterMap map, Mirroring mirroring) {
+  private void receive(ClusterMap map, Mirroring mirroring, long askedAtMillis) {
     if (mirroring.primaryId() == 0 || mirroring.primaryId() == map.clusterId()) {
       failure = "";
       heardAtMillis = clock.monotonicMillis();
+      freshAtMillis = askedAtMillis;
       if (map.clusterId() != source.clusterId() || map.version() > source.version()) {
         source = map;
         hasNews = true;
@@ -188,8 +186,8 @@ final class MirrorPlan {
     Mirroring after =
         switch (before.stage()) {
           case STARTING -> start(before, draft, survey);
-          case FOLLOWING -> copy(before, draft, survey);
-          case PROMOTING -> promote(copy(before, draft, survey), draft.base());
+          case FOLLOWING, PROMOTING ->
+              promotion.advance(copy(before, draft, survey), draft.base(), source, isSilent());
           case UNCHECKED, PROMOTED -> before;
         };
     if (!after.equals(before)) {
@@ -200,7 +198,7 @@ final class MirrorPlan {
   private Mirroring start(Mirroring mirroring, Draft draft, Survey survey) {
     String objection = objectionToSource(draft.base());
     if (objection != null || !source.coversAllHashes()) {
-      return mirroring.withTrouble(Objects.requireNonNullElse(objection, trouble()));
+      return mirroring.withTrouble(Objects.requireNonNullElse(objection, troubleOfLink()));
     }
     Placement placement = new Placement(draft, survey);
     int firstShard =
@@ -220,17 +218,21 @@ final class MirrorPlan {
     if (closure != null) {
       return "the primary says: " + closure.reason();
     }
+    return objectionToFormat(own);
+  }
+
+  private @Nullable String objectionToFormat(ClusterMap own) {
     return source.hasFormat(ClusterMap.FORMAT_MIN) && own.hasFormat(source.formatVersion())
         ? null
         : "the primary has format %d, and this cluster %d; upgrade the older"
             .formatted(source.formatVersion(), own.formatVersion());
   }
 
-  private String trouble() {
+  private String troubleOfLink() {
     if (!failure.isEmpty()) {
-      return "the primary cannot be reached: " + failure;
+      return UNREACHABLE + failure;
     }
-    return isSilent() ? "the primary does not answer" : "";
+    return isSilent() ? UNREACHABLE + "it does not answer" : "";
   }
 
   private boolean isSilent() {
@@ -238,23 +240,45 @@ final class MirrorPlan {
   }
 
   private Mirroring copy(Mirroring mirroring, Draft draft, Survey survey) {
-    if (draft.base().coversAllHashes()) {
-      followSplits(draft, survey);
+    // Settings of a later format could not be stored here.
+    String obstacle = source.version() == 0 ? null : objectionToFormat(draft.base());
+    boolean hasCopied =
+        obstacle == null && source.version() > mirroring.settingsVersion() && copySettings(draft);
+    if (obstacle == null && draft.base().coversAllHashes() && !followSplits(draft, survey)) {
+      obstacle =
+          "the primary has split a shard, and too few of the standby's nodes are up with room for that";
     }
-    boolean hasCopied = source.version() > mirroring.settingsVersion() && copySettings(draft);
-    // The first reason stays, as each change is a new version of the map.
-    boolean isKnown =
-        !mirroring.trouble().isEmpty() && (!trouble().isEmpty() || source.version() == 0);
     return (hasCopied ? mirroring.withSettingsOf(source.version()) : mirroring)
-        .withTrouble(isKnown ? mirroring.trouble() : trouble());
+        .withTrouble(troubleOf(mirroring, draft.base(), Objects.requireNonNullElse(obstacle, "")));
   }
 
-  private void followSplits(Draft draft, Survey survey) {
+  private String troubleOf(Mirroring mirroring, ClusterMap own, String obstacle) {
+    Replaced closing = Replaced.of(source);
+    if (closing != null && closing.successor() != own.clusterId()) {
+      return "the primary has been closed for another standby, whose later work this one lacks";
+    }
+    String known = mirroring.trouble();
+    String ofLink = troubleOfLink();
+    if (mirroring.stage() == Stage.FOLLOWING
+        && (closing != null
+            || (known.equals(Mirroring.REOPENING) && freshAtMillis < stageSinceMillis))) {
+      return Mirroring.REOPENING;
+    }
+    if (!ofLink.isEmpty()) {
+      // The first reason stays, as each change is a new version of the map.
+      return known.startsWith(UNREACHABLE) ? known : ofLink;
+    }
+    return source.version() == 0 ? known : obstacle;
+  }
+
+  /** Returns false if some shard's child has no place. */
+  private boolean followSplits(Draft draft, Survey survey) {
     if (source.shards().size() <= draft.base().shards().size()) {
-      return;
+      return true;
     }
     Copies copies = new Copies(draft, survey);
     Set<Integer> parents = draft.parents();
+    boolean hasPlaces = true;
     for (Shard own : draft.base().shards()) {
       List<Shard> children =
           source.shards().stream()
@@ -262,9 +286,10 @@ final class MirrorPlan {
                   each -> each.firstHash() > own.firstHash() && each.firstHash() <= own.lastHash())
               .toList();
       if (!children.isEmpty() && !parents.contains(own.id())) {
-        copies.splitAt(own, children.get(children.size() / 2).firstHash());
+        hasPlaces &= copies.followSplit(own, children.get(children.size() / 2).firstHash());
       }
     }
+    return hasPlaces;
   }
 
   /** Returns whether the draft has them all. */
@@ -300,21 +325,5 @@ final class MirrorPlan {
       draft.traceEndsFrom(tracedFrom);
     }
     return true;
-  }
-
-  /** A closed primary's last splits must be followed first, as nothing does that afterwards. */
-  private Mirroring promote(Mirroring mirroring, ClusterMap own) {
-    boolean isClosed = Replaced.isClosed(source);
-    boolean isLevel =
-        mirroring.settingsVersion() >= source.version()
-            && source.forming().isEmpty()
-            && source.shards().size() == own.shards().size();
-    long waitedMillis = clock.monotonicMillis() - stageSinceMillis;
-    boolean givesUp =
-        (isSilent() && waitedMillis > SILENCE_MILLIS)
-            || (!isClosed && waitedMillis > CLOSING_MILLIS_MAX);
-    return (isClosed && isLevel) || (mirroring.mayForce() && givesUp)
-        ? mirroring.promoted(isClosed)
-        : mirroring;
   }
 }

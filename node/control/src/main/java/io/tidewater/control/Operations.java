@@ -23,6 +23,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
+import io.tidewater.protocol.mirror.OlderStandby;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -334,6 +335,16 @@ final class Operations {
             "node_too_old",
             "node %d is not known to read format version %d; upgrade or remove it first"
                 .formatted(awaited.getFirst(), wanted));
+      }
+      OlderStandby standby = FormatPlan.olderStandby(draft, roster, clock.monotonicMillis());
+      if (standby == OlderStandby.HEARD || standby == OlderStandby.UNKNOWN) {
+        return new Refusal.Rejected(
+            request.requestId(),
+            "node_too_old",
+            standby == OlderStandby.HEARD
+                ? "a standby is not known to have format %d; raise its format first"
+                    .formatted(wanted)
+                : "no shard has a leader, which would know of a standby with an older format");
       }
       draft.setFormatVersion(wanted);
     }

@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Led;
+import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import java.util.HashMap;
@@ -105,6 +106,20 @@ final class Roster {
   boolean holdsFormat(int node) {
     Heartbeat last = lastHeartbeat(node);
     return last != null && last.holdsFormat();
+  }
+
+  /** By shard, the word of the latest leader that is responsive. */
+  Map<Integer, Led> reportsOfLeaders(ClusterMap map, long nowMillis) {
+    Map<Integer, Led> reports = new HashMap<>();
+    entries.forEach((node, entry) -> {
+      if (entry.last != null && isResponsive(node, map, nowMillis)) {
+        for (Led led : entry.last.led()) {
+          reports.merge(led.group(), led, (a, b) -> a.term() >= b.term() ? a : b);
+        }
+      }
+    });
+    reports.remove(ClusterMap.CONTROL_GROUP);
+    return reports;
   }
 
   void record(Heartbeat heartbeat, Topology topology, long nowMillis) {
@@ -237,7 +252,9 @@ final class Roster {
     Set<Integer> overdue = new TreeSet<>();
     for (ClusterMap.Shard group : map.groups()) {
       Change change = changes.getOrDefault(group.id(), start);
-      if (hasReachedTarget(group, reports.get(group.id()), change.version(), responsive.keySet())) {
+      List<Integer> target = votersAwaited(group, map, responsive.keySet());
+      if (hasReachedTarget(
+          target, reports.get(group.id()), change.version(), responsive.keySet())) {
         settled.add(group.id());
       } else if (nowMillis - change.atMillis() > 2 * pacing.downMillis()) {
         overdue.add(group.id());
@@ -287,10 +304,26 @@ final class Roster {
     return Math.min(SETTLE_MILLIS_MAX, (long) intake);
   }
 
+  /**
+   * A standby copies nothing until it has split as its primary has, so a majority of a child's
+   * nodes go ahead. The others join when they return.
+   */
+  private static List<Integer> votersAwaited(
+      ClusterMap.Shard group, ClusterMap map, Set<Integer> responsive) {
+    boolean isChildAtStandby =
+        map.forming().stream().anyMatch(child -> child.shard().id() == group.id())
+            && map.coversAllHashes()
+            && Closure.of(map) == Closure.STANDBY;
+    if (!isChildAtStandby) {
+      return group.target();
+    }
+    List<Integer> up = group.target().stream().filter(responsive::contains).toList();
+    return 2 * up.size() > group.target().size() ? up : group.target();
+  }
+
   /** Every voter must know the target too, or one could be elected and lead the group back. */
   private boolean hasReachedTarget(
-      ClusterMap.Shard group, @Nullable Report report, long version, Set<Integer> responsive) {
-    List<Integer> target = group.target();
+      List<Integer> target, @Nullable Report report, long version, Set<Integer> responsive) {
     if (report == null
         || report.mapVersion() < version
         || report.led().voters().size() != target.size()

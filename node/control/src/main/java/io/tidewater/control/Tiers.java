@@ -9,10 +9,13 @@ import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.mirror.CopyProgress;
+import io.tidewater.protocol.mirror.OlderStandby;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The rest of the node, as the control plane sees it. */
 public interface Tiers {
@@ -44,6 +47,16 @@ public interface Tiers {
 
   /** The children whose parents, led here, have committed never to give them a range. */
   List<Integer> calledOffSplits();
+
+  /** Null unless this node leads the shard as a standby's. */
+  default @Nullable CopyProgress copyProgressOf(int shard) {
+    return null;
+  }
+
+  /** For a shard that this node leads. */
+  default OlderStandby olderStandbyOf(int shard) {
+    return OlderStandby.NONE;
+  }
 
   /** What each queue asks of this node's dispatcher. */
   Map<String, QueueLoad> queueLoads();

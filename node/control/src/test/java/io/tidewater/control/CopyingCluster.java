@@ -238,7 +238,7 @@ final class CopyingCluster {
     }
     int preferred = group.leaderForNow();
     Machine leader = machine(up.contains(preferred) ? preferred : up.getFirst());
-    leader.led.add(new Led(group.id(), 1, caughtUp ? group.target() : voting));
+    leader.led.add(new Led(group.id(), 1, caughtUp ? group.target() : voting, null, null));
     leader.intake += forming ? 0 : share * intake + hot * hotIntake;
   }
 

@@ -84,7 +84,7 @@ class FormatTest {
 
     assertThat(replies)
         .singleElement()
-        .hasFieldOrPropertyWithValue("formatWait", new FormatWait(List.of(2, 4), List.of()));
+        .hasFieldOrPropertyWithValue("formatWait", new FormatWait(List.of(2, 4), List.of(), null));
   }
 
   @Test

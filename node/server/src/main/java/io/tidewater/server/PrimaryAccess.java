@@ -5,6 +5,7 @@ import io.tidewater.client.core.ClientCore;
 import io.tidewater.server.net.PrimaryClient;
 import io.tidewater.server.security.Tls;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,11 +45,20 @@ public record PrimaryAccess(@Nullable Path tokenFile, @Nullable Path authority) 
     };
   }
 
+  /** Windows may put a byte order mark first, or save UTF-16. */
+  private static String secretIn(Path file) throws IOException {
+    String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    if (text.contains("\0") || text.contains("\uFFFD")) {
+      throw new IOException("--primary-token-file " + file + " is not text in UTF-8");
+    }
+    return text.replace("\uFEFF", "").strip();
+  }
+
   private Tidewater.Builder builder(List<String> servers, @Nullable Tls own) throws IOException {
     Tidewater.Builder builder =
         Tidewater.builder(servers)
             .timeout(Duration.ofMillis(PrimaryClient.TIMEOUT_MILLIS))
-            .token(tokenFile == null ? "" : Files.readString(tokenFile).strip());
+            .token(tokenFile == null ? "" : secretIn(tokenFile));
     return authority != null
         ? builder.tls(authority)
         : builder.tls(own == null ? null : own.dialling());

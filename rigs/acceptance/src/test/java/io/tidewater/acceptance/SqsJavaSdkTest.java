@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.LocalCluster;
+import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Records;
 import java.io.StringReader;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -138,6 +141,19 @@ class SqsJavaSdkTest {
         .singleElement()
         .matches(entry -> entry.code().equals("ReceiptHandleIsInvalid"));
     assertThatThrownBy(() -> sqs.deleteMessage(r -> r.queueUrl(url).receiptHandle("?")))
+        .isInstanceOf(ReceiptHandleIsInvalidException.class);
+  }
+
+  /** A promoted standby has its primary's messages under the same keys. */
+  @Test
+  void anotherClustersReceiptHandleIsRefused() {
+    sqs.sendMessage(r -> r.queueUrl(url).messageBody("m"));
+    LeaseToken own = LeaseToken.parse(receive(url).receiptHandle());
+    String foreign =
+        Records.with(LeaseToken.class, own, "cluster", Objects.requireNonNull(own.cluster()) + 1)
+            .toString();
+
+    assertThatThrownBy(() -> sqs.deleteMessage(r -> r.queueUrl(url).receiptHandle(foreign)))
         .isInstanceOf(ReceiptHandleIsInvalidException.class);
   }
 

@@ -371,12 +371,24 @@ public sealed interface ShardRequest extends Request {
    * @param primary the cluster that is meant
    * @param standby the one that asks
    * @param ask in a form that only shards read
+   * @param format that of the standby's cluster. One that names none has format 7
    */
   @Tag(6201)
-  record Pull(long requestId, int shard, long primary, long standby, long firstHash, byte[] ask)
+  record Pull(
+      long requestId,
+      int shard,
+      long primary,
+      long standby,
+      long firstHash,
+      byte[] ask,
+      @Extension(value = 7100, advisory = true) @Nullable Integer format)
       implements ShardRequest {
+    public int standbyFormat() {
+      return format == null ? 7 : format;
+    }
+
     public Pull to(long request, int owner) {
-      return new Pull(request, owner, primary, standby, firstHash, ask);
+      return new Pull(request, owner, primary, standby, firstHash, ask, format);
     }
   }
 

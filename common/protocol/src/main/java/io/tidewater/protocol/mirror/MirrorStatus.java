@@ -9,6 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +22,21 @@ import org.jspecify.annotations.Nullable;
  *     whole copy, or none of its replicas answers
  * @param lagMillis how long ago that is. After a promotion: how long before that, or 0 if nothing
  *     was lost
+ * @param isPrimaryClosed this standby's promotion is known to have closed the primary
  */
 public record MirrorStatus(
     State state,
     List<String> primary,
     @Nullable Long asOfMillis,
     @Nullable Long lagMillis,
+    boolean isPrimaryClosed,
     List<String> troubles) {
+  private static final long LAG_MILLIS_MAX = 30_000;
+
+  private static final String FAR_BEHIND =
+      "it is over 30 s behind: it has yet to catch up, or the primary changes faster than the link"
+          + " can carry";
+
   private static final ShardCopy NO_COPY = new ShardCopy(0, false, 0, "");
 
   private static final Comparator<ShardCopy> BY_PROGRESS =
@@ -60,25 +71,50 @@ public record MirrorStatus(
         }
       }
     }
-    troubles.removeIf(String::isEmpty);
     List<ShardCopy> copies =
         map.coversAllHashes()
             ? map.shards().stream().map(shard -> byShard.getOrDefault(shard.id(), NO_COPY)).toList()
             : List.of(NO_COPY);
     long asOf = copies.stream().mapToLong(ShardCopy::asOfMillis).min().orElse(0);
     State state = stateOf(mirroring, copies);
+    Long lag = asOf == 0 ? null : lagOf(copies, mirroring, state, stats.timeMillis(), asOf);
+    if (state != State.STARTING && state != State.PROMOTED) {
+      troubles.addAll(leaderless(stats, map));
+      troubles.add(lag != null && lag > LAG_MILLIS_MAX ? FAR_BEHIND : "");
+    }
+    troubles.removeIf(String::isEmpty);
     return new MirrorStatus(
         state,
         mirroring.servers(),
         asOf == 0 ? null : asOf,
-        asOf == 0 ? null : lagOf(copies, state, stats.timeMillis(), asOf),
+        lag,
+        mirroring.closedInVersion() != 0 || mirroring.needsLast(),
         troubles);
   }
 
-  private static long lagOf(List<ShardCopy> copies, State state, long nowMillis, long asOfMillis) {
+  /** Such a shard makes no pull that could fail. */
+  private static List<String> leaderless(ClusterStats stats, ClusterMap map) {
+    Set<Integer> led =
+        stats.nodes().stream()
+            .flatMap(node -> node.replicas().stream())
+            .filter(NodeStats.Replica::leading)
+            .map(NodeStats.Replica::shard)
+            .collect(Collectors.toSet());
+    return Stream.concat(
+            Stream.of(ClusterMap.CONTROL_GROUP), map.shards().stream().map(ClusterMap.Shard::id))
+        .filter(group -> !led.contains(group))
+        .map(group ->
+            (group == ClusterMap.CONTROL_GROUP ? "the control group" : "shard " + group)
+                + " of the standby has no leader; see `tidewater status`")
+        .toList();
+  }
+
+  /** A snapshot of a closed primary is the last only if this promotion has kept that closed. */
+  private static long lagOf(
+      List<ShardCopy> copies, Mirroring mirroring, State state, long nowMillis, long asOfMillis) {
     long until =
         copies.stream()
-            .filter(copy -> !copy.isLast())
+            .filter(copy -> !(copy.isLast() && mirroring.needsLast()))
             .mapToLong(copy -> state == State.PROMOTED ? copy.openedAtMillis() : nowMillis)
             .max()
             .orElse(asOfMillis);
@@ -98,6 +134,11 @@ public record MirrorStatus(
               ? State.PROMOTING
               : State.PROMOTED;
     };
+  }
+
+  /** The troubles other than the lag, which a promotion can wait out. */
+  public List<String> obstacles() {
+    return troubles.stream().filter(trouble -> !trouble.equals(FAR_BEHIND)).toList();
   }
 
   /** Whether a promotion has ended with all that the primary ever confirmed. */

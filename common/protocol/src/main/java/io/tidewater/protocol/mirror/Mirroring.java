@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param primaryId the only cluster that it will ever copy; 0 before {@link Stage#FOLLOWING}
  * @param firstShard shards with lower IDs were empty, and have made way for the primary's ranges
  * @param settingsVersion the version of the primary's map whose settings it has
- * @param mayForce whether a promotion goes on without a primary that does not answer
- * @param isPrimaryClosed the promotion has closed the primary, which so has last jobs to give
- * @param trouble why the primary's map cannot be read; empty if it can
+ * @param mayForce whether a promotion goes on without the primary, should it not end in seconds
+ * @param needsLast no shard of the promoted cluster opens without the closed primary's last
+ *     snapshot
+ * @param attempt how many promotions have begun
+ * @param closedInVersion a version of the primary's map in which this promotion has closed it; 0
+ *     until then
+ * @param trouble what control knows to be in the way; empty if nothing is
  */
 public record Mirroring(
     Stage stage,
@@ -29,25 +33,34 @@ public record Mirroring(
     int firstShard,
     long settingsVersion,
     boolean mayForce,
-    boolean isPrimaryClosed,
+    boolean needsLast,
+    long attempt,
+    long closedInVersion,
     String trouble) {
   public static final TypeName POLICY = new TypeName(PolicyChange.RESTORE_QUEUE, "mirror");
 
-  /** In their order. The operator begins the first two and the fourth, and control the others. */
+  /** The trouble from when a promotion is given up until the primary is seen to be open. */
+  public static final String REOPENING =
+      "a promotion was given up, and the primary may be closed until this standby reaches it";
+
+  /**
+   * In their order. The operator begins the first two and the fourth, and control the others. Only
+   * the fourth can be left for the one before.
+   */
   public enum Stage {
     /** It is closed, and has yet to be seen empty. */
     UNCHECKED,
     /** It is to found its shards anew, with the primary's ranges. */
     STARTING,
     FOLLOWING,
-    /** It still follows, and tries to close the primary. */
+    /** It still follows, closes the primary, and fetches the rest. */
     PROMOTING,
-    /** Each shard opens as soon as it has the last that it will get. */
+    /** Each shard opens. */
     PROMOTED
   }
 
   public static Mirroring unchecked(List<String> servers) {
-    return new Mirroring(Stage.UNCHECKED, servers, 0, 0, 0, false, false, "");
+    return new Mirroring(Stage.UNCHECKED, servers, 0, 0, 0, false, false, 0, 0, "");
   }
 
   /** Null if the cluster has never been a standby. */
@@ -70,6 +83,8 @@ public record Mirroring(
           Long.parseLong(labels.getOrDefault("settings_version", "")),
           Boolean.parseBoolean(labels.get("may_force")),
           Boolean.parseBoolean(labels.get("primary_closed")),
+          Long.parseLong(labels.getOrDefault("attempt", "0")),
+          Long.parseLong(labels.getOrDefault("closed_in_version", "0")),
           labels.getOrDefault("trouble", ""));
     } catch (IllegalArgumentException e) {
       return null;
@@ -86,7 +101,9 @@ public record Mirroring(
                 "first_shard", Integer.toString(firstShard),
                 "settings_version", Long.toString(settingsVersion),
                 "may_force", Boolean.toString(mayForce),
-                "primary_closed", Boolean.toString(isPrimaryClosed),
+                "primary_closed", Boolean.toString(needsLast),
+                "attempt", Long.toString(attempt),
+                "closed_in_version", Long.toString(closedInVersion),
                 "trouble", trouble)));
   }
 
@@ -100,16 +117,31 @@ public record Mirroring(
   }
 
   public Mirroring following(long primary, int shard) {
-    return new Mirroring(Stage.FOLLOWING, servers, primary, shard, 0, false, false, "");
+    return new Mirroring(Stage.FOLLOWING, servers, primary, shard, 0, false, false, 0, 0, "");
   }
 
-  /** One that has been promoted already only changes its mind about forcing. */
+  /** A promotion that has begun only changes its mind about forcing. */
   public Mirroring promoting(boolean forces) {
-    return with("stage", follows() ? Stage.PROMOTING : stage).with("mayForce", forces);
+    Mirroring begun =
+        stage == Stage.FOLLOWING
+            ? with("stage", Stage.PROMOTING).with("attempt", attempt + 1)
+            : this;
+    return begun.with("mayForce", forces).with("needsLast", needsLast && !forces);
   }
 
-  public Mirroring promoted(boolean hasClosedPrimary) {
-    return with("stage", Stage.PROMOTED).with("isPrimaryClosed", hasClosedPrimary).withTrouble("");
+  public Mirroring closedIn(long version) {
+    return with("closedInVersion", version);
+  }
+
+  /** It changes nothing unless a promotion is under way, and can still be given up. */
+  public Mirroring abandoned() {
+    return stage == Stage.PROMOTING
+        ? with("stage", Stage.FOLLOWING).with("mayForce", false).closedIn(0).withTrouble(REOPENING)
+        : this;
+  }
+
+  public Mirroring promoted(boolean hasAll) {
+    return with("stage", Stage.PROMOTED).with("needsLast", hasAll).withTrouble("");
   }
 
   public Mirroring withServers(List<String> others) {

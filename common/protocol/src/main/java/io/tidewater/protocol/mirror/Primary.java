@@ -1,6 +1,7 @@
 package io.tidewater.protocol.mirror;
 
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.function.Consumer;
@@ -17,7 +18,7 @@ public interface Primary {
         public void readMap(Mirroring of, Consumer<ClusterMap> done, Consumer<String> failed) {}
 
         @Override
-        public void close(Mirroring of, long successor, Runnable tried) {}
+        public void changeClosing(Mirroring of, PolicyChange change, Runnable tried) {}
 
         @Override
         public void pull(
@@ -30,8 +31,8 @@ public interface Primary {
   /** As one of its nodes has it. */
   void readMap(Mirroring of, Consumer<ClusterMap> done, Consumer<String> failed);
 
-  /** Tries to make it {@link Replaced}. Its map tells whether that worked. */
-  void close(Mirroring of, long successor, Runnable tried);
+  /** Tries an edit of its policy {@link Replaced}. Its map tells whether that worked. */
+  void changeClosing(Mirroring of, PolicyChange change, Runnable tried);
 
   /** Fails the calls that are still being tried. */
   default void abandonCalls() {}

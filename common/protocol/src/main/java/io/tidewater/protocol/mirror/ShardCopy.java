@@ -5,7 +5,7 @@ package io.tidewater.protocol.mirror;
  *
  * @param asOfMillis it has all that the primary had confirmed by this time of its own cluster; 0
  *     until the first copy is whole
- * @param isLast the primary was closed by then, so there is no more
+ * @param isLast the primary was closed by then, and the promotion has left nothing there
  * @param openedAtMillis when a promotion opened it; 0 until then
  * @param trouble why its leader gets no further; empty if nothing is known to be wrong
  */

@@ -268,8 +268,15 @@ public final class HashRange {
     }
   }
 
-  boolean hasAllCopies() {
+  private boolean hasAllCopies() {
     return group.voters().size() >= policies.get().topology().map().copies();
+  }
+
+  /** A standby's split does not wait for a minority of the child's nodes. */
+  boolean hasCopiesForSplit() {
+    return hasAllCopies()
+        || (policies.get().mirroring() != null
+            && 2 * group.voters().size() > policies.get().topology().map().copies());
   }
 
   private void openIfListed(Topology topology) {

@@ -80,6 +80,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.mirror.OlderStandby;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -430,6 +431,7 @@ public final class ShardLeader implements Issuer.Host {
   /** Leaves each open call, by its client and number, to be redirected. */
   public StoppedIssuer stop(ObjLongConsumer<Link> interrupted) {
     proposals.stop();
+    standbys.stop();
     store.listen(null);
     calls.giveUpAll(interrupted);
     if (relay != null) {
@@ -751,8 +753,8 @@ public final class ShardLeader implements Issuer.Host {
     proposals.afterCommit(action);
   }
 
-  public boolean hasAllCopies() {
-    return hashRange.hasAllCopies();
+  public OlderStandby olderStandby() {
+    return standbys.olderStandby();
   }
 
   /** No peer can mend what is damaged here, so requests must not wait for that. */
@@ -766,7 +768,7 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public boolean canImport() {
-    return proposals.range() == null && hasAllCopies() && canLogCopies();
+    return proposals.range() == null && hashRange.hasCopiesForSplit() && canLogCopies();
   }
 
   public boolean canLogCopies() {

@@ -10,12 +10,15 @@ import io.tidewater.log.store.entry.Mirrored;
 import io.tidewater.log.store.entry.Note.Standby;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Closure;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.mirror.OlderStandby;
 import io.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,12 @@ final class Standbys {
   /** Far more than the cluster's time differs between two nodes. */
   private static final long SKEW_MILLIS = 5_000;
 
+  /** One that is silent for so long may be gone, and an operator may raise the format over it. */
+  private static final long HEARD_MILLIS_MAX = 60_000;
+
+  /** After a longer outage it is walked, which costs less than all that has changed meanwhile. */
+  private static final long TOUCHED_MILLIS_MAX = 20_000;
+
   private static final int RECORDS_PER_PAGE_MAX = 32_768;
   private static final int DELTA_BYTES_MAX = 1 << 20;
 
@@ -47,6 +56,12 @@ final class Standbys {
   private static final class Progress {
     /** That of its latest snapshot. */
     long savedIndex;
+
+    /** Its cluster's; 0 until it has pulled. */
+    int format;
+
+    /** It will ask what has changed after this index. */
+    long needsAfterIndex = Long.MAX_VALUE;
 
     final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   }
@@ -106,6 +121,10 @@ final class Standbys {
     }
     Ask ask = bounded(PageReader.against(source, asked));
     follow(request.standby(), ask.savedIndex());
+    progressOf(request.standby()).format = request.standbyFormat();
+    progressOf(request.standby()).needsAfterIndex =
+        ask.cursor().needsAfter(store.touched(), appliedIndex);
+    keepTouched();
     boolean isLast = policies.get().closure() == Closure.REPLACED;
     if (isLast) {
       // No later leader may then serve by a map in which the cluster is open.
@@ -121,6 +140,11 @@ final class Standbys {
     if (request.primary() != policies.get().topology().map().clusterId()) {
       return "another cluster now answers at the primary's address";
     }
+    int format = policies.get().topology().map().formatVersion();
+    if (request.standbyFormat() < format) {
+      return "the primary has format %d, and the standby %d; upgrade the standby"
+          .formatted(format, request.standbyFormat());
+    }
     if (hashRange.served().first() != request.firstHash()
         || hashRange.served().last() != ask.lastHash()) {
       return "it is to split as the primary's shard has";
@@ -131,7 +155,7 @@ final class Standbys {
                 || own.epoch() != (copied.shard() == own.shard() ? copied.epoch() : 0));
     return hasForked || ask.cursor().haveBelow() > proposals.nextSequence()
         ? "one of the two clusters has accepted a loss on this shard, and the standby may have"
-            + " jobs that the primary has lost; promote it, or found a new standby"
+            + " jobs that the primary has lost; found a new standby"
         : null;
   }
 
@@ -224,7 +248,35 @@ final class Standbys {
     return standby.snapshotAtMillis() > 0 && progressOf(standby.cluster()).savedIndex < index;
   }
 
+  OlderStandby olderStandby() {
+    return proposals.notes().standbys().stream()
+        .filter(standby -> progressOf(standby.cluster()).format < ClusterMap.FORMAT_MAX)
+        .map(standby ->
+            silenceOf(standby) > HEARD_MILLIS_MAX ? OlderStandby.SILENT : OlderStandby.HEARD)
+        .max(Comparator.naturalOrder())
+        .orElse(OlderStandby.NONE);
+  }
+
+  private long silenceOf(Standby standby) {
+    return clock.wallMillis() - (standby.untilMillis() - SILENCE_MILLIS_MAX);
+  }
+
+  private void keepTouched() {
+    long index = Long.MAX_VALUE;
+    for (Standby standby : proposals.notes().standbys()) {
+      if (silenceOf(standby) <= TOUCHED_MILLIS_MAX) {
+        index = Math.min(index, progressOf(standby.cluster()).needsAfterIndex);
+      }
+    }
+    store.touched().keepAfter(index);
+  }
+
+  void stop() {
+    store.touched().keepAfter(Long.MAX_VALUE);
+  }
+
   void tick() {
+    keepTouched();
     for (Standby standby : proposals.notes().standbys()) {
       if (standby.untilMillis() <= clock.wallMillis()) {
         proposals.note(Standby.none(standby.cluster()));

@@ -1,5 +1,6 @@
 package io.tidewater.log.mirror;
 
+import io.tidewater.log.store.TouchedJobs;
 import io.tidewater.log.store.entry.Mirrored;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,14 @@ public record Cursor(
     long sinceIndex,
     long untilIndex,
     long changedBelow) {
+
+  /** The index after which the primary must remember what is touched, or it would walk again. */
+  public long needsAfter(TouchedJobs touched, long appliedIndex) {
+    if (touched.reachesBackTo(sinceIndex)) {
+      return sinceIndex;
+    }
+    return changedBelow > 0 ? untilIndex : appliedIndex;
+  }
 
   Cursor since(long index) {
     return new Cursor(source, haveBelow, finishedBelow, index, 0, 0);

@@ -125,12 +125,16 @@ public final class PageReader {
     long from = at.changedBelow();
     int numbersMax = ask.deltaBytes() / NUMBER_BYTES;
     int statusesMax = Math.max(1, ask.deltaBytes() / STATUS_BYTES);
+    if (from == 0) {
+      store.touched().foldAllIfBehind(at.sinceIndex());
+    }
     if (store.touched().reachesBackTo(at.sinceIndex())) {
       long until =
           from > 0
               ? at.untilIndex()
               : store.touched().indexAfter(at.sinceIndex(), numbersMax, index);
-      long[] touched = store.touched().between(at.sinceIndex(), until, from, at.haveBelow());
+      long[] touched =
+          store.touched().between(at.sinceIndex(), until, from, at.haveBelow(), 2 * numbersMax + 1);
       int count = 0;
       for (int statuses = 0;
           count < Math.min(touched.length, 2 * numbersMax) && statuses < statusesMax;

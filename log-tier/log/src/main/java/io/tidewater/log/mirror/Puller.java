@@ -17,68 +17,61 @@ final class Puller {
    */
   private static final long REST_MILLIS = 750;
 
-  /** Pages shrink on a link that takes longer than this for one, or no snapshot would be fresh. */
-  private static final long PAGE_MILLIS_MAX = 2_000;
+  /** A pull is tried for far longer before it fails, as at a shard that has no leader. */
+  private static final long OVERDUE_MILLIS = 10_000;
 
   /** {@code askedAtMillis} is cluster time. */
   record Arrived(Cursor from, List<byte[]> records, MirrorPage page, long askedAtMillis) {}
 
   private final Primary primary;
   private final Clock clock;
-  private final int bytesMax;
+  private final PageSize size;
   private Cursor cursor;
   private @Nullable Arrived arrived;
-  private int bytes;
   private boolean isAsking;
   private long askAtMillis;
   private long roundBeganAtMillis = Long.MAX_VALUE;
-  private long heardAtMillis;
+  private long sentAtMillis;
   private String trouble = "";
 
-  Puller(Primary primary, Clock clock, Cursor cursor, int bytesMax) {
+  Puller(Primary primary, Clock clock, Cursor cursor, PageSize size) {
     this.primary = primary;
     this.clock = clock;
     this.cursor = cursor;
-    this.bytesMax = bytesMax;
-    bytes = Math.ceilDiv(bytesMax, 8);
+    this.size = size;
     askAtMillis = clock.monotonicMillis();
-    heardAtMillis = askAtMillis;
   }
 
-  /** {@code request} is given the cursor, and the bytes of records to ask for. */
-  void askIfDue(Mirroring of, BiFunction<Cursor, Integer, ShardRequest.Pull> request) {
-    long sentAtMillis = clock.monotonicMillis();
-    if (isAsking || arrived != null || sentAtMillis < askAtMillis) {
+  void askIfDue(Mirroring of, BiFunction<Cursor, PageSize, ShardRequest.Pull> request) {
+    if (isAsking || arrived != null || clock.monotonicMillis() < askAtMillis) {
       return;
     }
+    sentAtMillis = clock.monotonicMillis();
     isAsking = true;
     Cursor from = cursor;
     long askedAtMillis = clock.wallMillis();
     primary.pull(
         of,
-        request.apply(from, bytes),
-        reply -> receive(from, reply, sentAtMillis, askedAtMillis),
+        request.apply(from, size),
+        reply -> receive(from, reply, askedAtMillis),
         reason -> {
           isAsking = false;
           trouble = reason;
+          size.failedAfter(clock.monotonicMillis() - sentAtMillis);
           askAtMillis = clock.monotonicMillis() + REST_MILLIS / 3;
         });
   }
 
-  private void receive(
-      Cursor from, ShardReply.Pulled reply, long sentAtMillis, long askedAtMillis) {
+  private void receive(Cursor from, ShardReply.Pulled reply, long askedAtMillis) {
     isAsking = false;
     trouble = "";
-    heardAtMillis = clock.monotonicMillis();
-
     MirrorPage page = MirrorPage.CODEC.decode(reply.page());
     arrived = new Arrived(from, reply.records(), page, askedAtMillis);
     cursor = page.next();
-    if (heardAtMillis - sentAtMillis > PAGE_MILLIS_MAX) {
-      bytes = Math.max(bytes / 2, Math.ceilDiv(bytesMax, 64));
-    } else if (heardAtMillis - sentAtMillis < PAGE_MILLIS_MAX / 2) {
-      bytes = (int) Math.min(2L * bytes, bytesMax);
-    }
+    size.arrivedAfter(
+        clock.monotonicMillis() - sentAtMillis,
+        reply.page().length + reply.records().stream().mapToLong(each -> each.length).sum(),
+        /* isWhole= */ page.moment() != null);
     roundBeganAtMillis = Math.min(roundBeganAtMillis, sentAtMillis);
     if (page.moment() != null) {
       // A round of many pages has had its rest, and more would only make the next one longer.
@@ -105,13 +98,11 @@ final class Puller {
     askAtMillis = clock.monotonicMillis() + 3 * REST_MILLIS;
   }
 
-  /** Since it last got a page, unless one is waiting. */
-  long silenceMillis() {
-    return arrived != null ? 0 : clock.monotonicMillis() - heardAtMillis;
-  }
-
-  /** Empty unless the last pull has failed. */
+  /** Empty unless the last pull has failed, or this one is overdue. */
   String trouble() {
-    return trouble;
+    boolean isOverdue = isAsking && clock.monotonicMillis() - sentAtMillis > OVERDUE_MILLIS;
+    return trouble.isEmpty() && isOverdue
+        ? "the primary's shard has not answered for 10 s; see `tidewater status` there"
+        : trouble;
   }
 }

@@ -17,8 +17,10 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.mirror.CopyProgress;
 import io.tidewater.protocol.mirror.Mirroring;
 import io.tidewater.protocol.mirror.Primary;
+import io.tidewater.protocol.mirror.ShardCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * makes both count, so at any time the shard can be opened as the primary's once was.
  */
 public final class StandbyShard {
-  /** A promotion that may be forced waits so long for a closed primary's next page. */
-  private static final long SILENCE_MILLIS_MAX = 4_000;
+  /** A promotion closes the primary only once no shard is further behind than this. */
+  private static final long KEEPING_UP_MILLIS_MAX = 5_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(StandbyShard.class);
 
@@ -49,7 +51,9 @@ public final class StandbyShard {
   private boolean isSplitting;
   private boolean isOpening;
   private boolean lacksRoom;
-  private long promotedAtMillis = Long.MAX_VALUE;
+
+  /** See {@link CopyProgress#closedInVersion}. */
+  private long closedInVersion;
 
   /** How many more records the staged deltas remove than have come with them. */
   private long freedRecords;
@@ -78,7 +82,28 @@ public final class StandbyShard {
     return isSplitting && !isBusy && state().staged().isEmpty();
   }
 
-  public String trouble() {
+  /** Null for a shard that was never a standby's. Only a leader has a {@code copier}. */
+  public static @Nullable ShardCopy statsOf(
+      ShardStore store, @Nullable StandbyShard copier, @Nullable Mirroring mirroring) {
+    Mirrored state = store.notes().mirrored();
+    return copier == null && state.equals(Mirrored.NOTHING)
+        ? null
+        : new ShardCopy(
+            state.snapshot().asOfMillis(),
+            state.snapshot().isLast() && mirroring != null && mirroring.needsLast(),
+            state.openedAtMillis(),
+            copier == null ? "" : copier.trouble());
+  }
+
+  public CopyProgress progress() {
+    boolean keepsUp =
+        puller != null
+            && trouble().isEmpty()
+            && clock.wallMillis() - state().snapshot().asOfMillis() <= KEEPING_UP_MILLIS_MAX;
+    return new CopyProgress(keepsUp, deltas.isWaitingForRepair() ? 0 : closedInVersion);
+  }
+
+  private String trouble() {
     if (deltas.isWaitingForRepair()) {
       return "a record of its changes is damaged; if no peer mends that, found a new standby";
     }
@@ -99,7 +124,7 @@ public final class StandbyShard {
     if (isSplitting) {
       puller = null;
     } else if (puller != null && !isOpening) {
-      puller.askIfDue(mirroring, (cursor, bytes) -> request(mirroring, cursor, bytes));
+      puller.askIfDue(mirroring, (cursor, size) -> request(mirroring, cursor, size));
     }
     if (isBusy || !leader.canLogCopies() || state.openedAtMillis() != 0) {
       return;
@@ -128,7 +153,6 @@ public final class StandbyShard {
   }
 
   private Puller newPuller(Mirrored state) {
-
     var cursor =
         new Cursor(
             state.source(),
@@ -137,22 +161,24 @@ public final class StandbyShard {
             state.snapshot().index(),
             0,
             0);
-    return new Puller(primary, clock, cursor, Ask.recordBytesMax(store, leader.topology().map()));
+    var size = new PageSize(Ask.recordBytesMax(store, leader.topology().map()), 4 * entryBytes);
+    return new Puller(primary, clock, cursor, size);
   }
 
-  private ShardRequest.Pull request(Mirroring mirroring, Cursor cursor, int recordBytes) {
+  private ShardRequest.Pull request(Mirroring mirroring, Cursor cursor, PageSize size) {
     Hashes own = leader.hashRange().served();
     Mirrored state = state();
     long savedIndex =
         Objects.equals(cursor.source(), state.source()) ? state.snapshot().index() : 0;
-    var ask = new Ask(cursor, own.last(), savedIndex, recordBytes, 4 * entryBytes);
+    var ask = new Ask(cursor, own.last(), savedIndex, size.recordBytes(), size.deltaBytes());
     return new ShardRequest.Pull(
         0,
         0,
         mirroring.primaryId(),
         leader.topology().map().clusterId(),
         own.first(),
-        Ask.CODEC.encode(ask));
+        Ask.CODEC.encode(ask),
+        leader.topology().map().formatVersion());
   }
 
   private void takePage(Puller pages, Mirroring mirroring, Mirrored state) {
@@ -221,19 +247,21 @@ public final class StandbyShard {
     notes.add(after);
     isBusy = true;
     var changes = new Changes(statuses, new long[0], null, page.next().haveBelow());
-    PageInParts.propose(leader, records, changes.withNotes(notes), entryBytes, this::endStep);
+    Moment moment = page.moment();
+    Runnable committed =
+        () -> {
+          if (moment != null) {
+            closedInVersion = moment.isLast() ? moment.mapVersion() : 0;
+          }
+          endStep();
+        };
+    PageInParts.propose(leader, records, changes.withNotes(notes), entryBytes, committed);
   }
 
-  private boolean mayOpen(Mirroring mirroring, Snapshot snapshot) {
-    if (mirroring.stage() != Mirroring.Stage.PROMOTED || snapshot.asOfMillis() == 0) {
-      return false;
-    }
-    long now = clock.monotonicMillis();
-    promotedAtMillis = Math.min(promotedAtMillis, now);
-    boolean isStuck = lacksRoom || (puller != null && puller.silenceMillis() > SILENCE_MILLIS_MAX);
-    return snapshot.isLast()
-        || !mirroring.isPrimaryClosed()
-        || (mirroring.mayForce() && isStuck && now - promotedAtMillis > SILENCE_MILLIS_MAX);
+  private static boolean mayOpen(Mirroring mirroring, Snapshot snapshot) {
+    return mirroring.stage() == Mirroring.Stage.PROMOTED
+        && snapshot.asOfMillis() != 0
+        && (snapshot.isLast() || !mirroring.needsLast());
   }
 
   /** Tentative records go first. A split's child must take them and the state alike. */

@@ -6,13 +6,25 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
 import org.agrona.collections.LongArrayList;
+import org.roaringbitmap.longlong.LongIterator;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
 
 /**
  * The numbers of the records that lately got a status or were removed, in fixed memory. With it a
  * standby is told what has changed at a cost that does not grow with the backlog.
+ *
+ * <p>The latest are in lists, which are cheap to add to. Older ones that a standby still needs are
+ * <i>folded</i> into bitmaps, where a number takes about a bit however often it is touched. So they
+ * outlast a walk of the shard.
  */
 public final class TouchedJobs {
   private static final int RUN_NUMBERS_MIN = 64;
+
+  /** What an empty one takes. */
+  private static final int FOLD_BYTES = 256;
+
+  /** How often the folds are measured while as many numbers are folded as the runs hold. */
+  private static final int MEASURES_PER_TURN = 16;
 
   /** What some consecutive entries touched. */
   private static final class Run {
@@ -20,17 +32,33 @@ public final class TouchedJobs {
     long lastIndex;
   }
 
+  /** The same for many more entries. */
+  private static final class Fold {
+    final Roaring64Bitmap numbers = new Roaring64Bitmap();
+    long lastIndex;
+
+    /** A standby's cursor may stop at its end, so it takes no more. */
+    boolean isClosed;
+  }
+
   private final long numbersMax;
+  private final long foldBytesMax;
+
+  /** Oldest first, and before all runs. */
+  private final ArrayDeque<Fold> folds = new ArrayDeque<>();
 
   /** Oldest first. */
   private final ArrayDeque<Run> runs = new ArrayDeque<>();
 
   private long numbers;
   private long forgottenIndex;
+  private long keptAfterIndex = Long.MAX_VALUE;
+  private long foldedSinceMeasured;
 
   TouchedJobs(long bytesMax) {
     // A list that has grown is up to a third empty, and a short one has its headers.
     numbersMax = bytesMax / (2 * Long.BYTES);
+    foldBytesMax = bytesMax / 2;
   }
 
   void add(Changes changes, long logIndex) {
@@ -50,15 +78,50 @@ public final class TouchedJobs {
     }
     run.lastIndex = logIndex;
     for (numbers += count; numbers > numbersMax; ) {
-      Run oldest = runs.remove();
-      numbers -= oldest.numbers.size();
+      foldOldestRun();
+    }
+  }
+
+  /** One that no standby needs is only forgotten. */
+  private void foldOldestRun() {
+    Run oldest = runs.remove();
+    numbers -= oldest.numbers.size();
+    if (oldest.lastIndex <= keptAfterIndex) {
+      folds.clear();
       forgottenIndex = oldest.lastIndex;
+      return;
+    }
+    if (folds.isEmpty() || folds.getLast().isClosed) {
+      folds.add(new Fold());
+    }
+    Fold fold = folds.getLast();
+    oldest.numbers.forEachOrderedLong(fold.numbers::addLong);
+    fold.lastIndex = oldest.lastIndex;
+    foldedSinceMeasured += oldest.numbers.size();
+    if (foldedSinceMeasured > numbersMax / MEASURES_PER_TURN) {
+      foldedSinceMeasured = 0;
+      while (foldBytes() > foldBytesMax) {
+        forgottenIndex = folds.remove().lastIndex;
+      }
+    }
+  }
+
+  private long foldBytes() {
+    return folds.stream().mapToLong(fold -> FOLD_BYTES + fold.numbers.getLongSizeInBytes()).sum();
+  }
+
+  /** What entries after this index touch is kept while it fits. {@code MAX_VALUE} is for none. */
+  public void keepAfter(long logIndex) {
+    keptAfterIndex = logIndex;
+    while (!folds.isEmpty() && folds.element().lastIndex <= logIndex) {
+      forgottenIndex = folds.remove().lastIndex;
     }
   }
 
   /** It has not seen every entry up to this one. */
   void forgetThrough(long logIndex) {
     runs.clear();
+    folds.clear();
     numbers = 0;
     forgottenIndex = Math.max(forgottenIndex, logIndex);
   }
@@ -67,7 +130,20 @@ public final class TouchedJobs {
     return logIndex >= forgottenIndex;
   }
 
-  /** A later index, such that about so many were touched in between. At most {@code newest}. */
+  /**
+   * A standby that is behind the runs must take them all in one stretch, or it might never get
+   * ahead of their end. This may make it forget some.
+   */
+  public void foldAllIfBehind(long since) {
+    if (reachesBackTo(since) && !folds.isEmpty() && folds.getLast().lastIndex > since) {
+      while (!runs.isEmpty()) {
+        foldOldestRun();
+      }
+      folds.forEach(fold -> fold.isClosed = true);
+    }
+  }
+
+  /** A later index, such that the runs in between have about so many. At most {@code newest}. */
   public long indexAfter(long since, int count, long newest) {
     long left = count;
     for (Run run : runsAfter(since)) {
@@ -79,18 +155,29 @@ public final class TouchedJobs {
     return newest;
   }
 
-  /** Ascending: all of a range that entries after one index and up to another touched, and more. */
-  public long[] between(long since, long until, long from, long below) {
+  /**
+   * Ascending: the first so many of a range that entries after one index and up to another touched.
+   * Some may have been touched only by others.
+   */
+  public long[] between(long since, long until, long from, long below, int count) {
     LongArrayList found = new LongArrayList();
+    long reached = since;
+    for (Fold fold : folds) {
+      if (fold.lastIndex > since && reached < until) {
+        addFrom(fold.numbers, from, below, count, found);
+        reached = fold.lastIndex;
+      }
+    }
     for (Run run : runsAfter(since)) {
+      if (reached >= until) {
+        break;
+      }
       run.numbers.forEachOrderedLong(sequence -> {
         if (sequence >= from && sequence < below) {
           found.addLong(sequence);
         }
       });
-      if (run.lastIndex >= until) {
-        break;
-      }
+      reached = run.lastIndex;
     }
     long[] sorted = found.toLongArray();
     Arrays.sort(sorted);
@@ -100,7 +187,19 @@ public final class TouchedJobs {
         sorted[distinct++] = sequence;
       }
     }
-    return Arrays.copyOf(sorted, distinct);
+    return Arrays.copyOf(sorted, Math.min(distinct, count));
+  }
+
+  private static void addFrom(
+      Roaring64Bitmap numbers, long from, long below, int count, LongArrayList found) {
+    LongIterator each = numbers.getLongIteratorFrom(from);
+    for (int left = count; left > 0 && each.hasNext(); left--) {
+      long sequence = each.next();
+      if (sequence >= below) {
+        return;
+      }
+      found.addLong(sequence);
+    }
   }
 
   private Iterable<Run> runsAfter(long logIndex) {

@@ -6,6 +6,7 @@ import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.sqs.SqsReplies.Done;
 import io.tidewater.gateway.sqs.SqsReplies.Failed;
 import io.tidewater.gateway.sqs.SqsReplies.Result;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
@@ -19,9 +20,24 @@ final class Settling {
 
   private Settling() {}
 
-  /** As in SQS, deleting with an old receipt handle succeeds. */
+  /**
+   * As in SQS, deleting with an old receipt handle succeeds. Another cluster's handle is stale too,
+   * but its message may well be here, as after a promotion or a restore.
+   */
   static CompletableFuture<List<Result>> delete(SqsCall call, List<SqsInput> entries) {
-    return report(call, entries, entry -> Outcome.of(leaseOf(entry), Action.COMPLETE), DONE);
+    return call.cluster()
+        .admin()
+        .cachedTopology()
+        .thenCompose(
+            topology -> report(call, entries, entry -> deletionOf(entry, topology.map()), DONE));
+  }
+
+  private static Outcome deletionOf(SqsInput entry, ClusterMap map) {
+    LeaseToken lease = leaseOf(entry);
+    if (lease.isForeignTo(map)) {
+      throw invalidHandle();
+    }
+    return Outcome.of(lease, Action.COMPLETE);
   }
 
   static CompletableFuture<List<Result>> changeVisibility(SqsCall call, List<SqsInput> entries) {
@@ -68,8 +84,12 @@ final class Settling {
     try {
       return LeaseToken.parse(entry.required("ReceiptHandle"));
     } catch (IllegalArgumentException e) {
-      throw SqsError.of(
-          404, "ReceiptHandleIsInvalid", "ReceiptHandle is not one that this cluster issued");
+      throw invalidHandle();
     }
+  }
+
+  private static SqsError invalidHandle() {
+    return SqsError.of(
+        404, "ReceiptHandleIsInvalid", "ReceiptHandle is not one that this cluster issued");
   }
 }

@@ -4,6 +4,7 @@ import io.tidewater.client.TidewaterException;
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Text;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -77,16 +78,15 @@ public final class PrimaryClient implements Primary, AutoCloseable {
   }
 
   @Override
-  public void close(Mirroring of, long successor, Runnable tried) {
+  public void changeClosing(Mirroring of, PolicyChange change, Runnable tried) {
     call(
         of,
         core ->
             core.topology()
                 .thenApply(found -> checked(found.map(), of))
                 .thenCompose(_ ->
-                    core.control(id ->
-                        new ControlRequest.ChangePolicy(
-                            id, Replaced.POLICY, Replaced.closingFor(successor)))),
+                    core.control(
+                        id -> new ControlRequest.ChangePolicy(id, Replaced.POLICY, change))),
         _ -> tried.run(),
         _ -> tried.run());
   }

@@ -11,6 +11,8 @@ import io.tidewater.protocol.Reading;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.mirror.CopyProgress;
+import io.tidewater.protocol.mirror.OlderStandby;
 import io.tidewater.relay.RelayTier;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A node's tiers, as its control plane sees them. */
 record LocalTiers(
@@ -86,6 +89,16 @@ record LocalTiers(
   @Override
   public List<Integer> calledOffSplits() {
     return log.calledOffSplits();
+  }
+
+  @Override
+  public @Nullable CopyProgress copyProgressOf(int shard) {
+    return log.copyProgressOf(shard);
+  }
+
+  @Override
+  public OlderStandby olderStandbyOf(int shard) {
+    return log.olderStandbyOf(shard);
   }
 
   @Override

@@ -56,7 +56,7 @@ public final class BackupAndRestore {
     restore(backup.file());
     faults.end();
     fresh.awaitReady();
-    var audit = new PromotionAudit(ledger, backup.beganAtMillis(), backup.beganAtMillis());
+    var audit = new PromotionAudit(ledger, backup.beganAtMillis());
     audit.checkSettings(fresh);
     var _ = new Workers(world, fresh.clients().program(), ledger, /* isAtStandby= */ true);
     audit.checkJobs(world, fresh, shape);

@@ -20,10 +20,10 @@ import java.util.stream.LongStream;
  * Judges what a promoted standby, or a restored cluster, has done by what the primary's clients
  * were told.
  *
- * @param asOfMillis by its own word, it has all that was confirmed before this time of the world
- * @param keptBeforeMillis and no job is lost that was confirmed before this one
+ * @param asOfMillis by its own word, it has all that was confirmed before this time of the world.
+ *     {@link Ledger#NEVER} after a promotion that lost nothing
  */
-record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
+record PromotionAudit(Ledger ledger, long asOfMillis) {
   /** Lets its workers run all that it has. */
   void checkJobs(World world, Region standby, Shape shape) {
     standby.set(Jobs.typeOf(Kind.HELD), Policy.EMPTY.withPaused(false));
@@ -83,7 +83,7 @@ record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
   }
 
   private boolean wasKept(Name name) {
-    return ledger.of(name).savedAtMillis() < keptBeforeMillis;
+    return ledger.of(name).savedAtMillis() < asOfMillis;
   }
 
   private static Check checkFor(Name unfinished) {
@@ -142,7 +142,7 @@ record PromotionAudit(Ledger ledger, long asOfMillis, long keptBeforeMillis) {
         .weights()
         .forEach((confirmed, atMillis) ->
             Check.STANDBY_HAS_SETTINGS.require(
-                atMillis >= keptBeforeMillis || weight >= confirmed,
+                atMillis >= asOfMillis || weight >= confirmed,
                 () -> "the weight is " + weight + ", not " + confirmed));
   }
 

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -56,9 +57,15 @@ final class Region {
   private final List<String> seeds;
   private final List<Host<RegionNode>> nodes = new ArrayList<>();
   private final Host<Client> clients;
+  private boolean holdsFormat;
 
   /** Its hosts have the numbers after {@code base}. */
   Region(World world, Shape shape, int base, int count, long aheadMillis) {
+    this(world, shape, base, count, aheadMillis, /* holdsFormat= */ false);
+  }
+
+  Region(World world, Shape shape, int base, int count, long aheadMillis, boolean holdsFormat) {
+    this.holdsFormat = holdsFormat;
     this.world = world;
     this.shape = shape;
     this.base = base;
@@ -74,25 +81,35 @@ final class Region {
   /** A fourth makes the shards split. */
   void addNode() {
     int id = base + nodes.size() + 1;
-    var settings =
-        new NodeSettings(
-            id,
-            Cluster.addressOf(id),
-            "",
-            "",
-            true,
-            true,
-            seeds,
-            shape.quotaBytes(),
-            shape.logMemoryBytes(),
-            4 << 20,
-            PACING,
-            /* holdsFormat= */ false);
-    Host<RegionNode> host = world.addHost(id, machine -> new RegionNode(world, machine, settings));
+    Host<RegionNode> host =
+        world.addHost(id, machine -> new RegionNode(world, machine, settingsOf(id)));
     host.jumpWallClock(aheadMillis);
     host.onStop(_ -> world.afterMillis(200, () -> restart(host)));
     nodes.add(host);
     host.start();
+  }
+
+  private NodeSettings settingsOf(int id) {
+    return new NodeSettings(
+        id,
+        Cluster.addressOf(id),
+        "",
+        "",
+        true,
+        true,
+        seeds,
+        shape.quotaBytes(),
+        shape.logMemoryBytes(),
+        4 << 20,
+        PACING,
+        holdsFormat);
+  }
+
+  void restartWithoutHold() {
+    holdsFormat = false;
+    nodes.forEach(Host::powerLoss);
+    nodes.forEach(Region::restart);
+    awaitReady();
   }
 
   private Host<Client> clientHost() {
@@ -186,14 +203,26 @@ final class Region {
   }
 
   void promote() {
-    advance(now -> now.promoting(/* forces= */ true), Mirroring.Stage.PROMOTING);
+    advance(now -> now.promoting(/* forces= */ false), Mirroring.Stage.PROMOTING);
+  }
+
+  void promoteByForce() {
+    advance(now -> now.promoting(/* forces= */ true), Mirroring::mayForce);
+  }
+
+  void abandonPromotion() {
+    advance(Mirroring::abandoned, now -> now.stage() != Mirroring.Stage.PROMOTING);
+  }
+
+  private void advance(UnaryOperator<Mirroring> step, Mirroring.Stage stage) {
+    advance(step, now -> now.stage().compareTo(stage) >= 0);
   }
 
   /** It is enough that the edit is stored. */
-  private void advance(UnaryOperator<Mirroring> step, Mirroring.Stage stage) {
+  private void advance(UnaryOperator<Mirroring> step, Predicate<Mirroring> isDone) {
     long deadlineMillis = world.nowMillis() + 60_000;
     for (Mirroring now = Mirroring.of(map());
-        now == null || now.stage().compareTo(stage) < 0;
+        now == null || !isDone.test(now);
         now = Mirroring.of(map())) {
       Check.EVERY_CALL_ANSWERED.require(world.nowMillis() < deadlineMillis, this::describe);
       if (now != null) {
@@ -207,7 +236,7 @@ final class Region {
   MirrorStatus status() {
     return Objects.requireNonNullElse(
         MirrorStatus.of(stats(), map()),
-        new MirrorStatus(MirrorStatus.State.STARTING, List.of(), null, null, List.of()));
+        new MirrorStatus(MirrorStatus.State.STARTING, List.of(), null, null, false, List.of()));
   }
 
   /** Repeats the edit until it is confirmed. */

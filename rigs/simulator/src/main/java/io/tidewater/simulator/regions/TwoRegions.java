@@ -11,6 +11,7 @@ import io.tidewater.simulator.regions.Shape.Ending;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /** One seed's run: mirror a loaded cluster under faults, promote the standby, and audit it. */
@@ -27,8 +28,12 @@ public final class TwoRegions {
   private final Producers producers;
 
   public TwoRegions(World world) {
+    this(world, Shape.draw(world.random().split()));
+  }
+
+  TwoRegions(World world, Shape shape) {
     this.world = world;
-    shape = Shape.draw(world.random().split());
+    this.shape = shape;
     world.trace(shape.toString());
     world.network().useCodec(Node.codec());
     primary = new Region(world, shape, 0, 3, 0);
@@ -38,6 +43,11 @@ public final class TwoRegions {
 
   /** Throws if a check fails. */
   public void play() {
+    play((_, _) -> {});
+  }
+
+  /** The interlude is given the primary and its standby, under load and before the ending. */
+  void play(BiConsumer<Region, Region> interlude) {
     primary.found();
     standby.found();
     startLoad();
@@ -62,6 +72,7 @@ public final class TwoRegions {
       standbyFaults.end();
       standby.awaitReady();
     }
+    interlude.accept(primary, standby);
     endPrimary();
     long beganAtMillis = world.nowMillis();
     promote();
@@ -132,7 +143,11 @@ public final class TwoRegions {
   }
 
   private void promote() {
-    standby.promote();
+    if (shape.ending() == Ending.PLANNED) {
+      standby.promote();
+    } else {
+      standby.promoteByForce();
+    }
     await(Check.PROMOTED_IN_TIME, () -> standby.status().state() == State.PROMOTED);
   }
 
@@ -146,7 +161,7 @@ public final class TwoRegions {
         Objects.requireNonNull(status.asOfMillis())
             - Host.EPOCH_MILLIS
             - shape.standbyAheadMillis();
-    var audit = new PromotionAudit(ledger, asOfMillis, isPlanned ? Ledger.NEVER : asOfMillis);
+    var audit = new PromotionAudit(ledger, isPlanned ? Ledger.NEVER : asOfMillis);
     audit.checkSettings(standby);
     if (!isPlanned) {
       returnPrimary();

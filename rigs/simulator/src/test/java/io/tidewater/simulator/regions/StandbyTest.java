@@ -5,101 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.client.Selections;
 import io.tidewater.client.core.Caller;
 import io.tidewater.client.core.ClientCore;
-import io.tidewater.client.core.Demand;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.log.batch.BatchMessage;
-import io.tidewater.protocol.Closure;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
-import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartId;
-import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.mirror.MirrorStatus;
 import io.tidewater.server.node.Node;
 import io.tidewater.simulator.regions.Ledger.Kind;
 import io.tidewater.simulator.regions.Ledger.Name;
 import io.tidewater.world.Host;
-import io.tidewater.world.World;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the seeded runs of two regions do not reach. */
-class StandbyTest {
-  private final World world = new World(1);
-  private final Region primary = new Region(world, shape(24 << 20), 0, 3, 0);
-  private int serial;
-
-  private static Shape shape(long quotaBytes) {
-    return new Shape(Shape.Ending.PLANNED, false, 1, false, quotaBytes, 1 << 20, 0, 0, 0, 0);
-  }
-
-  private Region standbyWith(long quotaBytes) {
-    world.network().useCodec(Node.codec());
-    Region standby = new Region(world, shape(quotaBytes), 10, 1, 0);
-    primary.found();
-    standby.found();
-    standby.follow(primary);
-    awaitCopy(standby);
-    return standby;
-  }
-
-  private void enqueue(int count, int bytes) {
-    for (int i = 0; i < count; i++) {
-      var job = Jobs.of(new Name(Kind.PLAIN, 0, ++serial), 0, bytes);
-      primary.clients().program().core().enqueue(job, Region.listenerFor(_ -> {}));
-    }
-    primary.call(core -> core.drained()).join();
-  }
-
-  private void purge() {
-    var sweep = new Sweep(Operation.PURGE, Selections.all(), false);
-    for (String cursor = ""; cursor != null; ) {
-      String from = cursor;
-      JobPage page = primary.call(core -> core.sweep(sweep, 1_000, from)).join();
-      cursor = page.cursor();
-    }
-  }
-
-  private void await(BooleanSupplier condition, Region standby) {
-    for (int left = 600; !condition.getAsBoolean(); left--) {
-      assertThat(left).as(standby::describe).isPositive();
-      world.runFor(100);
-    }
-  }
-
-  private void awaitCopy(Region standby) {
-    long now = Host.EPOCH_MILLIS + world.nowMillis();
-    await(() -> Objects.requireNonNullElse(standby.status().asOfMillis(), 0L) > now, standby);
-    world.runFor(200);
-  }
-
-  private static long unfinishedIn(Region region) {
-    return region.stats().nodes().stream()
-        .flatMap(node -> node.replicas().stream())
-        .filter(NodeStats.Replica::leading)
-        .mapToLong(NodeStats.Replica::unfinished)
-        .sum();
-  }
-
+class StandbyTest extends PrimaryAndStandby {
   private long bytesPulledWhileIdle(Region standby) {
     awaitCopy(standby);
     RegionNode node = standby.nodes().getFirst().program();
@@ -161,7 +97,7 @@ class StandbyTest {
       world.runFor(3_000);
     }
     primary.nodes().forEach(Host::powerLoss);
-    standby.promote();
+    standby.promoteByForce();
     var _ = new Workers(world, standby.clients().program(), ledger, /* isAtStandby= */ true);
 
     await(() -> unfinishedIn(standby) == 0, standby);
@@ -197,7 +133,7 @@ class StandbyTest {
     }
     world.runFor(5_000);
     primary.nodes().forEach(Host::powerLoss);
-    standby.promote();
+    standby.promoteByForce();
     await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
 
     List<String> answers = new ArrayList<>();
@@ -269,7 +205,7 @@ class StandbyTest {
   }
 
   private void checkAllEndOncePromoted(Region standby) {
-    standby.promote();
+    standby.promoteByForce();
     await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
     var ledger = new Ledger();
     var _ = new Workers(world, standby.clients().program(), ledger, /* isAtStandby= */ true);
@@ -439,7 +375,7 @@ class StandbyTest {
     await(() -> standby.map().shards().size() == 8, standby);
     world.runFor(5_000);
     primary.nodes().forEach(Host::powerLoss);
-    standby.promote();
+    standby.promoteByForce();
     await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
 
     var listing = new Sweep(Operation.LIST_WAITING, Selections.all(), false);
@@ -465,39 +401,6 @@ class StandbyTest {
   }
 
   @Test
-  void aClosedPrimaryConfirmsNoEndThatItsStandbyLacks() {
-    Region standby = standbyWith(24 << 20);
-    enqueue(10, 0);
-    List<LeaseToken> leases = lease(10, standby);
-    standby.promote();
-    await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
-    assertThat(standby.status().lostNothing()).isTrue();
-
-    assertThat(unfinishedIn(standby)).isEqualTo(10);
-
-    for (LeaseToken lease : leases) {
-      Outcome completion = Outcome.of(lease, Outcome.Action.COMPLETE);
-      assertThat(primary.call(core -> core.report(completion, Caller.PATIENT)))
-          .failsWithin(Duration.ZERO)
-          .withThrowableThat()
-          .withMessageContaining(Closure.REPLACED.reason());
-    }
-  }
-
-  private List<LeaseToken> lease(int count, Region standby) {
-    List<LeaseToken> leases = new ArrayList<>();
-    var demand = new Demand(Jobs.QUEUE, List.of(), count, 60_000);
-    var _ =
-        primary
-            .clients()
-            .program()
-            .core()
-            .subscribe(demand, lease -> leases.add(lease.delivery().lease()));
-    await(() -> leases.size() == count, standby);
-    return leases;
-  }
-
-  @Test
   void aFullStandbySaysSoAndFollowsTheDrain() {
     Region standby = standbyWith(4 << 20);
     enqueue(6_000, 1_000);
@@ -509,34 +412,5 @@ class StandbyTest {
 
     awaitCopy(standby);
     await(() -> unfinishedIn(standby) == 10 && standby.status().troubles().isEmpty(), standby);
-  }
-
-  @Test
-  void jobsThatThePrimaryHasLostStayAtTheStandby() {
-    Region standby = standbyWith(24 << 20);
-    Host<RegionNode> survivor = primary.nodes().getFirst();
-    survivor.powerLoss();
-    enqueue(100, 0);
-    awaitCopy(standby);
-
-    for (Host<RegionNode> host : primary.nodes().subList(1, 3)) {
-      host.powerLoss();
-      host.drive().wipe();
-    }
-    primary.nodes().forEach(Region::restart);
-    world.runFor(15_000);
-    for (ClusterMap.Shard group : primary.map().groups()) {
-      survivor.connect(_ -> {}).send(new ControlRequest.AcceptRisk(1, group.id()));
-    }
-    primary.awaitReady();
-    world.runFor(5_000);
-    enqueue(200, 0);
-    assertThat(unfinishedIn(primary)).isEqualTo(200);
-
-    await(() -> standby.status().troubles().toString().contains("accepted a loss"), standby);
-    standby.promote();
-    await(() -> standby.status().state() == MirrorStatus.State.PROMOTED, standby);
-    assertThat(standby.status().lostNothing()).isFalse();
-    assertThat(unfinishedIn(standby)).isEqualTo(100);
   }
 }

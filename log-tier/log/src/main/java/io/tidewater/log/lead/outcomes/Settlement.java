@@ -398,11 +398,13 @@ public final class Settlement {
   }
 
   private void answer(Pending next, Outcome.Status status) {
-    boolean isInDoubt = status == Outcome.Status.OK && !next.is(Action.EXTEND) && isReplaced();
+    boolean isInDoubt = status == Outcome.Status.OK && isReplaced();
     proposals.afterCommit(() -> next.asker().answer(isInDoubt ? Outcome.Status.UNKNOWN : status));
   }
 
-  /** The standby may then have its last snapshot, and run a job whose end is logged here. */
+  /**
+   * The standby may then have its last snapshot, and run a job whose end or lease is logged here.
+   */
   private boolean isReplaced() {
     return policies.get().closure() == Closure.REPLACED;
   }
