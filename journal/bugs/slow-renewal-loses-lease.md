@@ -1,11 +1,13 @@
-# A lease runs out while its renewal is being recorded
+# A lease ran out while its renewal was being recorded
 
-**Open. Found by** simulator seed 843000080 at 315969578, with no fault but slow disks.
+**Found by** simulator seed 843000080 at 315969578, and then on real nodes by an independent, model-run test with slow disks.
 
-**How it shows.** A worker renewed a lease of 200 ms at 3,741 ms. The shard took 230 ms to record that, and the lease ran out at 3,950. The worker was then told `ok`, its next renewal was stale, and the job ran again. No attempt was used up.
+**How it showed.** Syncs took 1.2 s, under leases of 1 s. The worker was told `ok`, its next renewal was stale, and all 12 jobs started again beside their running copies.
 
-**Cause.** An extension counts from when the dispatcher takes it, but is answered only once it is recorded. A worker has one renewal open at a time. So a commit that takes longer than the lease ends it.
+**Cause.** An extension counts from when the dispatcher takes it, but is answered only once it is recorded. A worker has one renewal open at a time. So a commit that took longer than the lease ended it.
 
-**Not tried.** Keeping a lease while its renewal awaits the shard. A lease that is longer than any commit avoids it.
+**Fix.** A lease does not run out while its worker awaits a renewal's answer, and has at least half of the renewed length left when that comes. Counting every renewal from its answer would have done too, but makes each lease outlast its record.
 
-**Test.** `SlowRenewalTest.alsoWhileTheyAreSlower`, which is expected to fail.
+**Cost.** The job of a worker that dies with a renewal open runs again later, by up to that commit and half a lease.
+
+**Test.** `SlowRenewalTest`.

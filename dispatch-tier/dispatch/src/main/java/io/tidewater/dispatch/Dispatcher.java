@@ -118,7 +118,7 @@ public final class Dispatcher implements Component {
   }
 
   public void topologyChanged(Topology topology) {
-    leases.mapChanged(topology.map());
+    leases.topologyChanged(topology, now());
     outbox.mapChanged(topology.map());
     scheduler.mapChanged(topology.map());
     inquests.mapChanged(topology.map(), now());

@@ -21,19 +21,22 @@ import io.tidewater.dispatch.state.Taker;
 import io.tidewater.dispatch.state.Worker;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.Clock;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Excerpt;
 import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.LastRun;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Outcome.Status;
+import io.tidewater.protocol.Topology;
+import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.RelayMessage.Verdict;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -80,9 +83,8 @@ public final class Leases {
   private final Histogram runs = new Histogram();
   private @Nullable Integer cluster;
 
-  /** Whether every shard leaves it to dispatchers to let a slow rate's job start. */
+  private @Nullable Topology topology;
   private long lastLeaseId;
-
   private long lastReportId;
 
   public Leases(
@@ -105,8 +107,38 @@ public final class Leases {
     lateJobs = new LateJobs(memory);
   }
 
-  public void mapChanged(ClusterMap map) {
-    cluster = LeaseToken.clusterOf(map);
+  /** A job that is late on its way to a worker must not start by a limit that has been lowered. */
+  public void topologyChanged(Topology next, long now) {
+    cluster = LeaseToken.clusterOf(next.map());
+    Topology last = topology;
+    topology = next;
+    if (last == null
+        || (last.map().policies().equals(next.map().policies())
+            && last.map().defined().limits().equals(next.map().defined().limits()))) {
+      return;
+    }
+    forEachRunning(lease -> {
+      if (isConcurrencyLowered(lease, last, next)) {
+        lease.startBy(Math.min(now, lease.startsBy()));
+      }
+    });
+  }
+
+  private static boolean isConcurrencyLowered(Lease lease, Topology last, Topology next) {
+    TypeName lane = lease.type().laneName();
+    String queue = lane.queue();
+    if (lease.token().epoch() != null
+        && next.policyOf(queue, lane.type()).keyConcurrency()
+            < last.policyOf(queue, lane.type()).keyConcurrency()) {
+      return true;
+    }
+    List<Limit.Name> earlier = last.limitsOf(lane);
+    return next.limitsOf(lane).stream()
+        .anyMatch(name -> {
+          int before = earlier.contains(name) ? last.limitOf(queue, name).concurrency() : 0;
+          int after = next.limitOf(queue, name).concurrency();
+          return after > 0 && (before == 0 || after < before);
+        });
   }
 
   public long lastLeaseId() {
@@ -240,6 +272,9 @@ public final class Leases {
         release(lease, now);
         continue;
       }
+      if (leaveTimeToRenew(lease, now)) {
+        continue;
+      }
       // A live worker does not renew a lease that already covers the policy's longest run.
       if (lease.type().policy().maxRunMillis() > lease.lengthMillis()) {
         doubtWorker(lease, Worker.Standing.SILENT);
@@ -262,6 +297,20 @@ public final class Leases {
     }
     losses.judge(this::reportLoss, now);
     leaveSurplusToShards(now);
+  }
+
+  /**
+   * A worker has one renewal open at a time, so a slow commit must not use its lease up. It keeps
+   * half of the length while it waits for the answer, and from then. False if it awaits none.
+   */
+  private boolean leaveTimeToRenew(Lease lease, long now) {
+    PendingReport renewal = lease.unsettledRenewal();
+    long millis = renewal == null ? 0 : renewal.awaitedRenewalMillis();
+    long deadline = now + millis * Nanos.MILLI / 2;
+    if (millis > 0 && deadline > lease.deadline()) {
+      endAt(lease, deadline);
+    }
+    return millis > 0;
   }
 
   /** No slots bound what pollers hold, and it must not take the room of all other jobs. */
@@ -432,6 +481,9 @@ public final class Leases {
       // The job starts when its worker hears, and that reply may still wait for another shard.
       report.afterAnswer(() -> lease.useStartClaim(now));
     }
+    if (!ends && verdict.status() == Status.OK) {
+      leaveTimeToRenew(lease, now);
+    }
     close(report, verdict.status() == Status.OK ? Status.OK : refused);
     if (ends) {
       if (verdict.status() == Status.OK) {
@@ -514,6 +566,7 @@ public final class Leases {
         lease.setMayHaveStarted(!lease.awaitsStart());
       }
       PendingReport report = extend(lease, now + lease.millisAskedBy(outcome) * Nanos.MILLI);
+      report.renewFor(lease.millisAskedBy(outcome));
       return repeat ? payForRepeat(report) : report;
     }
     // The shard decides whether to keep the result and the run, and may have a newer policy.
@@ -581,10 +634,14 @@ public final class Leases {
   }
 
   private PendingReport extend(Lease lease, long deadline) {
+    endAt(lease, deadline);
+    return record(lease);
+  }
+
+  private void endAt(Lease lease, long deadline) {
     stopTiming(lease);
     lease.endAt(deadline);
     byDeadline.add(lease);
-    return record(lease);
   }
 
   private void stopTiming(Lease lease) {

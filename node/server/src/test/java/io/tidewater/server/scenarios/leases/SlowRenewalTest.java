@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.server.scenarios.SmallCluster;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Like the clients' workers, this one renews a lease again once its last renewal is answered. */
 final class SlowRenewalTest {
@@ -17,9 +16,13 @@ final class SlowRenewalTest {
   }
 
   @Test
-  @ExpectedToFail(value = "slow-renewal-loses-lease", withExceptions = AssertionError.class)
   void alsoWhileTheyAreSlower() {
     assertThat(secondRenewalAfterDisksTake(250_000)).isEqualTo(Outcome.Status.OK);
+  }
+
+  @Test
+  void andWhileTheyTakeSeveralLeases() {
+    assertThat(secondRenewalAfterDisksTake(700_000)).isEqualTo(Outcome.Status.OK);
   }
 
   private static Outcome.Status secondRenewalAfterDisksTake(long micros) {
@@ -32,6 +35,7 @@ final class SlowRenewalTest {
     if (cluster.tellDispatcher(renewal) != Outcome.Status.OK) {
       throw new IllegalStateException("the first renewal was refused");
     }
+    cluster.world.runFor(LEASE_MILLIS / 3);
     return cluster.tellDispatcher(renewal);
   }
 }
