@@ -104,6 +104,10 @@ final class Dispatched {
     return fromEarlierRound;
   }
 
+  boolean isRecalled() {
+    return recalled;
+  }
+
   /** Returns false if it was recalled before. Then it is a lease, which is left to run. */
   boolean markRecalled() {
     boolean first = !recalled;

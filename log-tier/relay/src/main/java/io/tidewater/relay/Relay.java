@@ -11,6 +11,7 @@ import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeName;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -200,6 +201,13 @@ final class Relay implements ShardLeader.Listener {
   public @Nullable JobRef dispatched(long sequence) {
     Dispatched out = inFlight.get(sequence);
     return out == null ? null : out.job();
+  }
+
+  @Override
+  public boolean hasSentNewest(JobRef job) {
+    Dispatched out = inFlight.get(job.sequence());
+    JobRef sent = out == null || out.isRecalled() ? null : out.job();
+    return sent != null && Objects.equals(sent.version(), job.version());
   }
 
   @Override

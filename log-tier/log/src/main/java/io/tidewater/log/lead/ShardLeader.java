@@ -118,6 +118,11 @@ public final class ShardLeader implements Issuer.Host {
       return null;
     }
 
+    /** Whether a dispatcher is known to have the job with its newest payload. */
+    default boolean hasSentNewest(JobRef job) {
+      return false;
+    }
+
     /** Also true while a dispatcher has yet to tell this leader what it holds. */
     boolean mayBeDispatched(long sequence);
 

@@ -16,6 +16,13 @@ public record Edits(long firstMillis, @Nullable IfStarted ifStarted) {
   /** The first edit since the job went to the dispatcher, and when the job is due by that. */
   public record IfStarted(long firstMillis, long dueAtMillis) {}
 
+  /** Which of a job's payloads a dispatcher may have. */
+  public enum AtDispatcher {
+    NONE,
+    NEWEST,
+    ANY
+  }
+
   /**
    * With one more, which would be due at {@code dueAtMillis}.
    *
@@ -24,7 +31,7 @@ public record Edits(long firstMillis, @Nullable IfStarted ifStarted) {
   public static Edits after(
       JobState job,
       long enqueuedAtMillis,
-      boolean dispatched,
+      AtDispatcher dispatched,
       long dueAtMillis,
       long maxDelayMillis,
       long nowMillis) {
@@ -39,11 +46,13 @@ public record Edits(long firstMillis, @Nullable IfStarted ifStarted) {
     boolean hasRun =
         waiting.past().attempts() > 0 || waiting.payload().begun() || waiting.hold() != null;
     long first = earlier != null ? earlier.firstMillis : hasRun ? nowMillis : enqueuedAtMillis;
-    if (!dispatched) {
+    if (dispatched == AtDispatcher.NONE) {
       return new Edits(first, null);
     }
     long since =
-        earlier != null && earlier.ifStarted != null ? earlier.ifStarted.firstMillis : nowMillis;
+        dispatched == AtDispatcher.ANY && earlier != null && earlier.ifStarted != null
+            ? earlier.ifStarted.firstMillis
+            : nowMillis;
     return new Edits(
         first, new IfStarted(since, bounded(dueAtMillis, since, maxDelayMillis, nowMillis)));
   }

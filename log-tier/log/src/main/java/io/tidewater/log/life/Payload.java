@@ -45,8 +45,13 @@ public record Payload(
     return new Payload(version, expiresInMillis, null, true);
   }
 
-  /** Its expiry counts from when the job is next due. */
+  /** After a run of it. Its expiry counts from when the job is next due. */
   Payload withClockReset() {
     return new Payload(version, expiresInMillis, null, false);
+  }
+
+  /** The same where it has not run meanwhile, so that its edits are still bounded. */
+  Payload withClockResetUnrun() {
+    return new Payload(version, expiresInMillis, null, false, edits);
   }
 }

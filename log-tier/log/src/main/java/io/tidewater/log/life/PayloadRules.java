@@ -75,7 +75,7 @@ public final class PayloadRules {
     }
     Hold over = delayedUntil > nowMillis ? new Hold(nowMillis, /* isSnooze= */ false) : null;
     long dueAt = Math.max(nowMillis, delayedUntil);
-    return become(new Waiting(dueAt, over, job.past(), job.payload().withClockReset()));
+    return become(new Waiting(dueAt, over, job.past(), job.payload().withClockResetUnrun()));
   }
 
   /** The newest payload's wait, once an older one's run has ended. Its expiry has run meanwhile. */
@@ -103,7 +103,7 @@ public final class PayloadRules {
         Math.max(untilMillis, newestDueAtMillis(job)),
         new Hold(untilMillis, /* isSnooze= */ false),
         Past.NONE,
-        job.payload().withClockReset());
+        job.payload().withClockResetUnrun());
   }
 
   private static long newestDueAtMillis(Unfinished job) {

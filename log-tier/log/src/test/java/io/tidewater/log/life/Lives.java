@@ -150,7 +150,14 @@ final class Lives {
           new Replace(
               job(),
               ++lastNumber,
-              perhaps(Edits.after(state, nowMillis, either, soonOrNow(), 1_000, nowMillis)));
+              perhaps(
+                  Edits.after(
+                      state,
+                      nowMillis,
+                      either ? Edits.AtDispatcher.ANY : Edits.AtDispatcher.NONE,
+                      soonOrNow(),
+                      1_000,
+                      nowMillis)));
       case 7 -> new RetryNow(soonOrNow());
       case 8 -> new Complete(run, either);
       case 9 -> new Move(run, either, job());

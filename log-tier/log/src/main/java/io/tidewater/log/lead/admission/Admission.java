@@ -333,10 +333,17 @@ public final class Admission {
         : Edits.after(
             replaced.state(),
             CurrentJob.among(proposals, replaced, sameId).enqueuedAtMillis(),
-            relay.get().mayBeDispatched(replaced.sequence()),
+            atDispatcher(replaced),
             dueAtMillis,
             maxDelayMillis,
             nowMillis);
+  }
+
+  private Edits.AtDispatcher atDispatcher(JobRef job) {
+    if (!relay.get().mayBeDispatched(job.sequence())) {
+      return Edits.AtDispatcher.NONE;
+    }
+    return relay.get().hasSentNewest(job) ? Edits.AtDispatcher.NEWEST : Edits.AtDispatcher.ANY;
   }
 
   private EnqueueResult duplicate(Arrival next, int i, CurrentJob holder) {
