@@ -299,6 +299,15 @@ public final class ClusterClock implements Clock {
 
   /** Closes the gap on every node, or refuses and does nothing. */
   public Reply accept(ControlRequest.AcceptClocks request, ClusterMap map) {
+    var done = new ControlReply.Done(request.requestId(), map.clusterId(), map.version());
+    Long passedMillis = request.passedMillis();
+    if (passedMillis != null) {
+      if (passedMillis > wallMillis()) {
+        setAll(
+            passedMillis - monotonicMillis(), "a time that its backup shows to have passed", map);
+      }
+      return done;
+    }
     Reading machines = machinesMajority().orElse(null);
     if (machines == null) {
       return new Refusal.Rejected(
@@ -314,14 +323,37 @@ public final class ClusterClock implements Clock {
       }
       moveTo(machines.offsetMillis(), "the machines' clocks, as an operator asked");
     }
-    resets++;
     gapMillis = 0;
+    tellAll(map);
+    return done;
+  }
+
+  /**
+   * Keeps a standby's time to its primary's, by which the jobs that it copies are dated. The
+   * primary gave that time within the last {@code ageMillisMax}.
+   */
+  public void follow(long primaryMillis, long ageMillisMax, ClusterMap map) {
+    if (isBehind(primaryMillis) || wallMillis() - primaryMillis - ageMillisMax > TOLERANCE_MILLIS) {
+      setAll(primaryMillis - monotonicMillis(), "its primary's time", map);
+    }
+  }
+
+  private void setAll(long nextOffsetMillis, String what, ClusterMap map) {
+    long machinesOffsetMillis = offsetMillis + gapMillis;
+    moveTo(nextOffsetMillis, what);
+    long nextGapMillis = machinesOffsetMillis - offsetMillis;
+    setGap(Math.abs(nextGapMillis) <= TOLERANCE_MILLIS ? 0 : nextGapMillis);
+    tellAll(map);
+  }
+
+  /** Every node takes the time of one that counts more resets. */
+  private void tellAll(ClusterMap map) {
+    resets++;
     startKeeping();
     map.members().stream()
         .map(ClusterMap.Member::id)
         .filter(node -> node != platform.self())
         .forEach(peers::ask);
-    return new ControlReply.Done(request.requestId(), map.clusterId(), map.version());
   }
 
   public void receive(int from, TimeMessage message) {

@@ -17,7 +17,7 @@ public sealed interface TimeMessage extends Message {
    *
    * @param machineMillis what its own wall clock shows
    * @param gapMillis how far it last saw most machines' clocks ahead of cluster time
-   * @param resets how often an operator has set cluster time to the machines'
+   * @param resets how often cluster time has been set: by an operator, a restore or a primary
    * @param kept false while {@code clusterMillis} is a guess, which no peer may follow
    */
   record Clocks(

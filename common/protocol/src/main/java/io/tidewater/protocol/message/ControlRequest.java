@@ -175,9 +175,17 @@ public sealed interface ControlRequest extends Request {
    * refused as {@code clocks_disagree}, or by {@link io.tidewater.protocol.ClockSteps}.
    *
    * @param endsWaitsEarly the caller accepts what a step forward does
+   * @param passedMillis if present the machines' clocks do not count, and the time only moves up to
+   *     this if it is behind. A restore gives its backup's
    */
   @Tag(4300)
-  record AcceptClocks(long requestId, boolean endsWaitsEarly) implements ControlRequest {}
+  record AcceptClocks(
+      long requestId, boolean endsWaitsEarly, @Extension(7001) @Nullable Long passedMillis)
+      implements ControlRequest {
+    public AcceptClocks(long requestId, boolean endsWaitsEarly) {
+      this(requestId, endsWaitsEarly, null);
+    }
+  }
 
   /** Answered by {@link ControlReply.Done}. Refused unless every member can read that format. */
   @Tag(59)

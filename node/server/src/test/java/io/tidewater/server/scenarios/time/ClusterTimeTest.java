@@ -365,6 +365,18 @@ class ClusterTimeTest {
                     new Guest(machine.clock(), () -> machine.self() == 1 ? millis.get() : 0))));
   }
 
+  @ParameterizedTest
+  @CsvSource({"120000,120000", "-120000,0"})
+  void aRestoreMovesTheTimeUpToItsBackupsAndNeverBack(long backupAheadMillis, long movedMillis) {
+    cluster.world.runFor(2_000);
+    long passedMillis = cluster.node(1).timeMillis() + backupAheadMillis;
+
+    cluster.ask(1, new ControlRequest.AcceptClocks(1, true, passedMillis));
+    cluster.world.runFor(5_000);
+
+    assertTimeIsOffBy(movedMillis, 1, 2, 3);
+  }
+
   @Test
   void aClockThatCreepsAwayIsOutvoted() {
     for (int step = 0; step < 100; step++) {

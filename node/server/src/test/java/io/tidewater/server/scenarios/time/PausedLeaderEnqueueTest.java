@@ -31,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader is paused with its clocks, and keeps the lead as its peers are away. */
 final class PausedLeaderEnqueueTest {
@@ -78,6 +79,31 @@ final class PausedLeaderEnqueueTest {
         sendAsItWakes("job", enqueueOf(List.of("job")), 900, /* pausesPeers= */ true);
 
     assertThat(dateOf("job")).isGreaterThan(sentAtMillis - 250);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "woken-leader-is-lost-before-it-dates-again",
+      withExceptions = AssertionError.class)
+  void soIsOneIfThatLeaderCrashesAtOnce() {
+    cluster.world.runFor(5_000);
+    Host<?> leader = cluster.host(leaderOf("job"));
+    var link = leader.connect(replies::add);
+    cluster.world.runFor(100);
+    leader.pauseWithClocks();
+    cluster.hosts.stream().filter(host -> !host.isPaused()).forEach(Host::pause);
+    cluster.world.runFor(900);
+
+    long sentAtMillis = Host.EPOCH_MILLIS + cluster.world.nowMillis();
+    link.send(enqueueOf(List.of("job")));
+    leader.resume();
+    cluster.world.runFor(20);
+    leader.crash();
+    cluster.hosts.stream().filter(Host::isUp).forEach(Host::resume);
+    cluster.world.runFor(3_000);
+
+    assertThat(cluster.lookUp("job").getFirst().job().enqueuedAtMillis())
+        .isGreaterThan(sentAtMillis - 250);
   }
 
   @Test
