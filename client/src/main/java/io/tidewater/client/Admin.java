@@ -176,8 +176,8 @@ public final class Admin {
     return engine.await(async::policies);
   }
 
-  void restorePolicy(TypeName name, Policy policy) {
-    engine.await(() -> async.changePolicy(name, PolicyChange.restoring(policy)));
+  void restorePolicy(TypeName name, PolicyChange change) {
+    engine.await(() -> async.changePolicy(name, change));
   }
 
   /** The tenants with most jobs waiting, or failing, largest first. It takes under a second. */

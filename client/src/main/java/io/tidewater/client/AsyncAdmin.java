@@ -376,6 +376,11 @@ public final class AsyncAdmin {
     return change(id -> new ControlRequest.AcceptClocks(id, endsWaitsEarly));
   }
 
+  /** It never moves back. */
+  CompletableFuture<Long> moveTimeUpTo(long millis) {
+    return change(id -> new ControlRequest.AcceptClocks(id, /* endsWaitsEarly= */ true, millis));
+  }
+
   public CompletableFuture<PolicyState> holdFormat() {
     var change = new PolicyChange(FormatWait.HOLD_POLICY, List.of());
     return changePolicy(FormatWait.HOLD.queue(), FormatWait.HOLD.type(), change);

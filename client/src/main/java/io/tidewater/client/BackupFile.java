@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LastStart;
 import io.tidewater.protocol.Limit;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.Schedule;
@@ -53,7 +54,8 @@ final class BackupFile {
       Map<String, Schedule> schedules,
       @Extension(value = 1626, advisory = true) @Nullable Map<String, Long> usedQueues,
       @Extension(value = 4400, advisory = true) @Nullable Long random,
-      @Extension(value = 4003, advisory = true) @Nullable Long lettersMarkedFromMillis)
+      @Extension(value = 4003, advisory = true) @Nullable Long lettersMarkedFromMillis,
+      @Extension(value = 7203, advisory = true) @Nullable Reached reached)
       implements Part {
     /** Its letters that died before then may lack marks. Null if none does. */
     @Nullable Long unmarkedBeforeMillis() {
@@ -64,6 +66,13 @@ final class BackupFile {
       return lettersMarkedFromMillis;
     }
   }
+
+  /**
+   * Where the cluster had got to, which no job need show. Backups have it from cluster format 8.
+   *
+   * @param orderSequenceBelow every job that had had an order key has a lower sequence
+   */
+  record Reached(long timeMillis, long orderSequenceBelow, List<LastStart> lastStarts) {}
 
   @Tag(2)
   record Jobs(List<Kept> jobs) implements Part {}

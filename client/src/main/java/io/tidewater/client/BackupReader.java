@@ -78,6 +78,10 @@ final class BackupReader {
     if (!next.equals(new BackupFile.End(records))) {
       throw new IOException("the backup is damaged: some of its parts are missing");
     }
+    if (in.read() >= 0) {
+      throw new IOException(
+          "the backup is damaged: more bytes follow its end, as when two are joined in one file");
+    }
     return jobs;
   }
 }

@@ -11,7 +11,7 @@ import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.PolicyChange;
-import io.tidewater.protocol.Text;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,10 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,30 +46,13 @@ public final class Backups {
    *
    * @param jobs unfinished jobs and dead letters
    * @param damaged jobs that were left out, as their only copy cannot be read
-   * @param uncheckedKeys the first order keys whose jobs kept moving, so that it may lack one that
-   *     lay between two that it has
-   * @param mayLackEnds it stood still for so long that it may lack parts' ends, or follow-ups
    */
-  public record Summary(long jobs, long damaged, List<String> uncheckedKeys, boolean mayLackEnds) {
+  public record Summary(long jobs, long damaged) {
     /** What is wrong with the backup, which can be restored all the same. Mostly nothing. */
     public List<String> flaws() {
-      List<String> flaws = new ArrayList<>();
-      if (damaged > 0) {
-        flaws.add(damaged + " jobs were left out, as their only copy is damaged");
-      }
-      if (!uncheckedKeys.isEmpty()) {
-        flaws.add(
-            "the jobs of these order keys kept moving, and the backup may lack some of them: "
-                + Text.printable(String.join(", ", uncheckedKeys))
-                + (uncheckedKeys.size() < BackedUpLines.KEYS_NAMED_MAX
-                    ? ""
-                    : ", and perhaps more"));
-      }
-      if (mayLackEnds) {
-        flaws.add(
-            "it stood still for ten minutes, so its batches may await parts that have ended, and its chains lack steps");
-      }
-      return flaws;
+      return damaged == 0
+          ? List.of()
+          : List.of(damaged + " jobs were left out, as their only copy is damaged");
     }
   }
 
@@ -108,8 +92,8 @@ public final class Backups {
   }
 
   /**
-   * Backs up a cluster, which may be in use. The file must not exist. It appears only once it is
-   * whole and durable, and only its owner can read it.
+   * Backs up a cluster as it is at one moment. It may be in use. The file must not exist. It
+   * appears only once it is whole and durable, and only its owner can read it.
    *
    * @param progress hears how many jobs have been written
    */
@@ -122,7 +106,7 @@ public final class Backups {
     try {
       Summary summary;
       try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-        summary = write(Channels.newOutputStream(channel), folder, progress);
+        summary = write(Channels.newOutputStream(channel), progress);
         channel.force(true);
       }
       Files.move(draft, file);
@@ -137,42 +121,35 @@ public final class Backups {
 
   /** Writes the same bytes to a stream, and leaves it open. */
   public Summary write(OutputStream out, LongConsumer progress) throws IOException {
-    return write(out, temporaryFolder(), progress);
-  }
-
-  static Path temporaryFolder() {
-    return Path.of(System.getProperty("java.io.tmpdir"));
-  }
-
-  private Summary write(OutputStream out, Path scratch, LongConsumer progress) throws IOException {
     var jobs = new AtomicLong();
-    return auditing.run(
-        "back up", DONE, () -> export(out, scratch, progress.andThen(jobs::set)), jobs::get);
+    return auditing.run("back up", DONE, () -> export(out, progress.andThen(jobs::set)), jobs::get);
   }
 
-  private Summary export(OutputStream out, Path scratch, LongConsumer progress) throws IOException {
+  private Summary export(OutputStream out, LongConsumer progress) throws IOException {
     ClusterMap map = presentMap();
-    BackupFile.writeStart(
-        out,
-        new BackupFile.Start(
-            map.clusterId(),
-            map.policies(),
-            map.defined().limits(),
-            admin.schedules(),
-            map.usedQueues(),
-            new SecureRandom().nextLong(),
-            map.lettersMarkedFromMillis()));
-
-    long name = new SecureRandom().nextLong();
-    try (var export = new Export(new Reached(engine, admin), name, out, scratch, progress)) {
-      return export.run();
+    if (!map.allowsCuts()) {
+      throw refusal(
+          "the cluster has format "
+              + map.formatVersion()
+              + "; finish its upgrade, or back it up with the program of release 0.5.0");
     }
+    return Export.write(new Source(engine, admin), out, progress);
   }
 
-  private record Reached(Engine engine, Admin admin) implements Export.Cluster {
+  private record Source(Engine engine, Admin admin) implements Export.Cluster {
     @Override
     public <T> T ask(Function<ClientCore, CompletableFuture<T>> call) {
       return engine.await(() -> engine.call(call));
+    }
+
+    @Override
+    public Map<String, Schedule> schedules() {
+      return admin.schedules();
+    }
+
+    @Override
+    public long monotonicMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
     @Override

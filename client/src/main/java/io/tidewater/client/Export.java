@@ -1,36 +1,52 @@
 package io.tidewater.client;
 
 import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Cut;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.CutMark;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LastStart;
 import io.tidewater.protocol.Operation;
-import io.tidewater.protocol.OrderedId;
-import io.tidewater.protocol.Selection;
-import io.tidewater.protocol.message.ShardReply.EndsHeld;
-import io.tidewater.protocol.message.ShardRequest.HoldEnds;
-import java.io.Closeable;
+import io.tidewater.protocol.Schedule;
+import io.tidewater.protocol.batch.PartEnd;
+import io.tidewater.protocol.batch.PartId;
+import io.tidewater.protocol.message.ShardReply;
+import io.tidewater.protocol.message.ShardRequest.HoldForBackup;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a cluster's jobs into one backup. Blocking. */
-final class Export implements BackedUpLines.Source, Closeable {
-  private static final long RENEWAL_NANOS = TimeUnit.MILLISECONDS.toNanos(HoldEnds.MILLIS_MAX / 10);
+/** Writes one backup: a cluster's records as they were at a {@link Cut}. Blocking. */
+final class Export {
+  private static final long RENEWAL_MILLIS = 5_000;
+
+  /** The hold is renewed between writes of this size, so a slow reader does not lose it. */
+  private static final int WRITE_BYTES_MAX = 16 << 10;
 
   /** How it reaches the cluster. The simulator has one with no threads. */
   interface Cluster {
     /** Waits for the call's value. */
     <T> T ask(Function<ClientCore, CompletableFuture<T>> call);
 
+    Map<String, Schedule> schedules();
+
     long timeMillis();
+
+    /** This program's own steady clock. */
+    long monotonicMillis();
 
     /** The most that one call reads, from however many shards. */
     default int jobsPerPart() {
@@ -38,172 +54,125 @@ final class Export implements BackedUpLines.Source, Closeable {
     }
   }
 
-  private interface Choice {
-    boolean takes(JobView view) throws IOException;
-  }
-
   private final Cluster cluster;
-  private final long name;
+  private final Cut cut;
   private final OutputStream out;
-  private final Path folder;
   private final LongConsumer progress;
-  private final BackedUpLines lines;
 
-  /** The keys of the ordered jobs that have been read. */
-  private final FiledSet copied;
+  /** Where the reading of the jobs goes on; null after the last. */
+  private @Nullable String unreadJobs;
 
-  private final FiledSet copiedTicks;
-
-  /** A cursor for the jobs that were added since the backup began. */
-  private String laterJobs = "";
-
+  private long renewedAtMillis;
   private long records;
   private long jobs;
   private long damaged;
 
-  private long heldAtNanos;
-  private boolean isHolding;
-  private boolean holdHasLapsed;
-  private BackedUpChains chains;
-
-  /** The name tells its hold from other backups'. The folder is for temporary files. */
-  Export(Cluster cluster, long name, OutputStream out, Path folder, LongConsumer progress) {
+  private Export(Cluster cluster, Cut cut, OutputStream out, LongConsumer progress) {
     this.cluster = cluster;
-    this.name = name;
-    this.out = out;
-    this.folder = folder;
+    this.cut = cut;
+    this.out = new Renewing(out);
     this.progress = progress;
-    lines = new BackedUpLines(folder);
-    copied = new FiledSet(folder);
-    copiedTicks = new FiledSet(folder);
-    chains = new BackedUpChains(List.of(), folder);
+    unreadJobs = cut.cursor(CutMark::jobs);
+    renewedAtMillis = cluster.monotonicMillis();
   }
 
-  Backups.Summary run() throws IOException {
-    var ticks = new PendingTicks(cluster, copiedTicks);
-    laterJobs = ticks.begin();
-    List<EndsHeld> holds = holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ false);
-    chains = new BackedUpChains(holds, folder);
-    forEachPage(
-        Operation.EXPORT,
-        "",
-        page -> {
-          ticks.noteCopied(page, Long.MAX_VALUE);
-          noteCopied(page);
-          lines.add(page.stream().filter(JobView::isInLine).toList());
-          write(page.stream().filter(view -> !view.isInLine()).toList());
-        });
-    chains.close();
-    // A step that has left its line since it was read is taken out, and its follow-ups put in.
-    chains = new BackedUpChains(holds, folder);
-    List<String> uncheckedKeys = lines.drain(this, this::write);
-    if (chains.hasCompletedSteps()) {
-      forEachPage(
-          Operation.EXPORT,
-          laterJobs,
-          page -> write(page.stream().filter(chains::isLateFollowUp).toList()));
+  static Backups.Summary write(Cluster cluster, OutputStream out, LongConsumer progress)
+      throws IOException {
+    Cut cut = cluster.ask(core -> core.backups().cut());
+    try {
+      return new Export(cluster, cut, out, progress).run();
+    } finally {
+      try {
+        cluster.ask(core -> core.backups().end(cut.name()));
+      } catch (TidewaterException e) {
+        // The client is closed or its thread interrupted, and the hold lapses by itself.
+      }
+    }
+  }
+
+  private Backups.Summary run() throws IOException {
+    writeStart();
+    var ticks = new PendingTicks(cluster, cut);
+    // These come first, as a schedule that is deleted meanwhile can no longer be listed.
+    ticks.forEachThrough(cut.atMillis(), this::write);
+    while (unreadJobs != null) {
+      unreadJobs = copyPage(Operation.EXPORT, unreadJobs);
+    }
+    writeUncountedParts();
+    for (String cursor = cut.cursor(CutMark::finished); cursor != null; ) {
+      cursor = copyPage(Operation.EXPORT_FINISHED, cursor);
     }
     if (ticks.hasSchedules()) {
-      long now = cluster.timeMillis();
-      ticks.forEachOwed(now, this::write);
-      forEachPage(Operation.EXPORT, laterJobs, page -> write(ticks.noteCopied(page, now)));
+      ticks.forEachThrough(cluster.timeMillis(), this::write);
     }
-    // Only a renewal can tell of a lapse. The end may arrive twice, or at both halves of a split.
-    holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ true);
-    holdEnds(0, /* renews= */ false);
-    // These come last, so that a job which finishes meanwhile is in the backup in one form or both.
-    forEachPage(Operation.EXPORT_FINISHED, "", this::write);
     BackupFile.write(out, new BackupFile.End(records));
-    return new Backups.Summary(jobs, damaged, uncheckedKeys, holdHasLapsed);
+    return new Backups.Summary(jobs, damaged);
   }
 
-  private List<EndsHeld> holdEnds(long millis, boolean renews) {
-    isHolding = millis > 0;
-    heldAtNanos = System.nanoTime();
-    List<EndsHeld> holds = cluster.ask(core -> core.holdEnds(0, name, millis, renews));
-    holdHasLapsed |= holds.stream().anyMatch(EndsHeld::hasLapsed);
-    return holds;
+  /** The settings are read after the cut, so that they lack none that its jobs rest on. */
+  private void writeStart() throws IOException {
+    ClusterMap map = cluster.ask(ClientCore::presentTopology).map();
+    BackupFile.writeStart(
+        out,
+        new BackupFile.Start(
+            map.clusterId(),
+            map.policies(),
+            map.defined().limits(),
+            cluster.schedules(),
+            map.usedQueues(),
+            cut.name(),
+            map.lettersMarkedFromMillis(),
+            new BackupFile.Reached(cut.atMillis(), cut.orderSequenceBelow(), readLastStarts())));
   }
 
-  private void noteCopied(List<JobView> page) throws IOException {
-    for (JobView view : page) {
-      if (OrderedId.isOne(view.job().id())) {
-        copied.add(hashOf(view.key()));
+  /** Each is logged by most shards, but not by all. */
+  private List<LastStart> readLastStarts() {
+    Map<LastStart, LastStart> latest = new TreeMap<>(LastStart.BY_RATE);
+    BinaryOperator<LastStart> later =
+        BinaryOperator.maxBy(Comparator.comparingLong(last -> last.start().atMillis()));
+    for (Cut.Shard shard : cut.shards()) {
+      for (List<LastStart> page = List.of(); ; ) {
+        LastStart after = page.isEmpty() ? null : page.get(page.size() - 1);
+        ShardReply.LastStarts reply =
+            cluster.ask(core -> core.backups().listLastStarts(shard.hashes().first(), after));
+        page = reply.starts();
+        page.forEach(last -> latest.merge(last, last, later));
+        renewIfDue();
+        if (page.size() < LastStart.BATCH_MAX) {
+          break;
+        }
       }
     }
+    return List.copyOf(latest.values());
   }
 
-  private static long hashOf(JobKey key) {
-    return FiledSet.hashOf(key.hash(), key.sequence());
+  /** Returns the next cursor. */
+  private @Nullable String copyPage(Operation operation, String cursor) throws IOException {
+    var sweep = new Sweep(operation, Selections.all(), false);
+    JobPage page = cluster.ask(core -> core.sweep(sweep, cluster.jobsPerPart(), cursor));
+    write(page.jobs());
+    damaged += page.skipped();
+    return page.cursor();
   }
 
-  /**
-   * A successor may stand behind jobs that were saved since the backup began. Without those its
-   * line would have a hole, so all of its key's are then taken, in a second reading.
-   */
-  @Override
-  public void readSuccessors(Departures gone, Backups.PartVisitor visitor) throws IOException {
-    try (var linesPassed = new FiledSet(folder);
-        var keysWithGaps = new FiledSet(folder)) {
-      readLater(
-          view -> {
-            if (!view.isInLine()) {
-              return gone.isCarriedOnBy(view);
-            }
-            if (!gone.isCarriedOnBy(view)) {
-              linesPassed.add(BackedUpLines.lineOf(view));
-              return false;
-            }
-            boolean followsGap = linesPassed.contains(BackedUpLines.lineOf(view));
-            if (followsGap) {
-              keysWithGaps.add(view.key().hash());
-            }
-            return !followsGap;
-          },
-          visitor);
-      if (!keysWithGaps.isEmpty()) {
-        readLater(
-            view ->
-                keysWithGaps.contains(view.key().hash())
-                    && (view.isInLine() || gone.isCarriedOnBy(view)),
-            visitor);
-      }
-    }
-  }
-
-  private void readLater(Choice choice, Backups.PartVisitor visitor) throws IOException {
-    forEachPage(
-        Operation.EXPORT,
-        laterJobs,
-        page -> {
-          List<JobView> fresh = new ArrayList<>();
-          for (JobView view : page) {
-            if (OrderedId.isOne(view.job().id())
-                && !copied.contains(hashOf(view.key()))
-                && choice.takes(view)) {
-              fresh.add(view);
-            }
+  private void writeUncountedParts() throws IOException {
+    List<JobView> debts = new ArrayList<>();
+    for (Cut.Shard shard : cut.shards()) {
+      for (CutMark.CompletedParts each : shard.mark().uncounted()) {
+        for (long part : each.parts()) {
+          var bare = PartId.bareJobOf(each.batch(), (int) part);
+          var key = new JobKey(JobKey.hashOf(bare.id()), 0);
+          debts.add(JobView.ofDebt(key, bare, PartEnd.COMPLETED));
+          if (debts.size() >= cluster.jobsPerPart()) {
+            write(debts);
+            debts.clear();
           }
-          noteCopied(fresh);
-          visitor.visit(fresh);
-        });
-  }
-
-  private void forEachPage(Operation operation, String from, Backups.PartVisitor visitor)
-      throws IOException {
-    for (String cursor = from; cursor != null; ) {
-      JobPage page = read(new Sweep(operation, Selections.all(), false), cursor);
-      visitor.visit(from.isEmpty() ? chains.choose(page.jobs()) : chains.chooseAgain(page.jobs()));
-      damaged += page.skipped();
-      cursor = page.cursor();
+        }
+      }
     }
-  }
-
-  private JobPage read(Sweep sweep, String cursor) {
-    if (isHolding && System.nanoTime() - heldAtNanos > RENEWAL_NANOS) {
-      holdEnds(HoldEnds.MILLIS_MAX, /* renews= */ true);
+    if (!debts.isEmpty()) {
+      write(debts);
     }
-    return cluster.ask(core -> core.sweep(sweep, cluster.jobsPerPart(), cursor));
   }
 
   private void write(List<JobView> page) throws IOException {
@@ -215,25 +184,27 @@ final class Export implements BackedUpLines.Source, Closeable {
     progress.accept(jobs);
   }
 
-  @Override
-  public List<JobView> readAgain(List<JobKey> keys) throws IOException {
-    Sweep sweep =
-        new Sweep(Operation.EXPORT, new Selection("", "", 0, Long.MAX_VALUE, keys), false);
-    List<JobView> jobs = new ArrayList<>();
-    for (String cursor = ""; cursor != null; ) {
-      JobPage page = read(sweep, cursor);
-      jobs.addAll(chains.choose(page.jobs()));
-      cursor = page.cursor();
+  private void renewIfDue() {
+    long now = cluster.monotonicMillis();
+    if (now - renewedAtMillis >= RENEWAL_MILLIS) {
+      renewedAtMillis = now;
+      if (!cluster.ask(core -> core.backups().renew(cut.name(), unreadJobs))) {
+        throw new TidewaterException.NotDone(HoldForBackup.LAPSED, HoldForBackup.LAPSED_REASON);
+      }
     }
-    return jobs;
   }
 
-  @Override
-  public void close() throws IOException {
-    try (lines;
-        copiedTicks) {
-      copied.close();
-      chains.close();
+  private final class Renewing extends FilterOutputStream {
+    Renewing(OutputStream out) {
+      super(out);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      for (int done = 0; done < length; done += WRITE_BYTES_MAX) {
+        renewIfDue();
+        out.write(bytes, offset + done, Math.min(WRITE_BYTES_MAX, length - done));
+      }
     }
   }
 }

@@ -7,22 +7,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts that completed while a backup ran, which their final jobs' bitmaps may lack. A cluster
- * that serves tells each to its batch at once, and drops it if the final job is yet to come. So a
- * merge keeps them in a temporary file, and sends them last.
+ * The completed parts that their final jobs' bitmaps may lack in a backup. A cluster that serves
+ * tells each to its batch at once, and drops it if the final job is yet to come. So a merge keeps
+ * them in a temporary file, and sends them last.
  */
 final class LateCompletions implements Closeable {
-  private final Path folder;
   private @Nullable FileChannel file;
-
-  LateCompletions(Path folder) {
-    this.folder = folder;
-  }
 
   static boolean isOne(JobView view) {
     return view.state() == JobView.State.REMEMBERED
@@ -37,7 +33,12 @@ final class LateCompletions implements Closeable {
       return;
     }
     if (file == null) {
-      file = FiledSet.openScratch(folder);
+      file =
+          FileChannel.open(
+              Files.createTempFile("tidewater-", ".ends"),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
     }
     BackupFile.write(Channels.newOutputStream(file), new BackupFile.Jobs(ends));
   }

@@ -53,8 +53,14 @@ final class Merge implements Backups.Load {
 
   @Override
   public long run(LongConsumer progress) throws IOException {
+    BackupFile.Reached reached = backup.start().reached();
+    if (reached != null && map.allowsCuts()) {
+      // Its letters' keys may have had later jobs, whose writes a lower sequence would lose to.
+      long below = reached.orderSequenceBelow();
+      engine.await(() -> engine.call(core -> core.backups().inherit(below, List.of())));
+    }
     Backups.PartVisitor sender = Backups.sender(engine, null);
-    try (var completions = new LateCompletions(Backups.temporaryFolder())) {
+    try (var completions = new LateCompletions()) {
       long jobs =
           backup.forEachPart(
               part -> {

@@ -5,9 +5,11 @@ import static io.tidewater.client.Backups.refusal;
 import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
+import io.tidewater.protocol.LastStart;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,12 @@ final class Restore implements Backups.Load {
     if (map.clusterId() == backup.start().clusterId()) {
       throw refusal(
           "this backup was taken from this very cluster; restore it into a new one, or merge it");
+    }
+    if (backup.start().reached() != null && !map.allowsCuts()) {
+      throw refusal(
+          "this backup needs cluster format 8, and the cluster has "
+              + map.formatVersion()
+              + "; finish its upgrade first");
     }
     String closedFor = ClosedForRestore.backupOf(map);
     if (closedFor != null && !backup.name().equals(closedFor)) {
@@ -83,12 +91,29 @@ final class Restore implements Backups.Load {
     if (unmarkedBefore != null) {
       engine.await(() -> admin.async().markLettersFrom(unmarkedBefore));
     }
+    BackupFile.Reached reached = backup.start().reached();
+    if (reached != null) {
+      goOnFrom(reached);
+    }
     long jobs = backup.forEachPart(Backups.sender(engine, backup.name()), progress);
+    settings.finishPauses(engine.await(() -> admin.async().presentTopology()).map());
     // Schedules come last, so that the time which the restore takes owes no ticks.
     settings.setSchedules();
     engine.await(() -> admin.async().recordRestore(backup.name()));
     closure.replace(closed, Policy.EMPTY);
     return jobs;
+  }
+
+  private void goOnFrom(BackupFile.Reached reached) {
+    engine.await(() -> admin.async().moveTimeUpTo(reached.timeMillis()));
+    List<LastStart> all = reached.lastStarts();
+    int sent = 0;
+    do {
+      List<LastStart> starts = all.subList(sent, Math.min(all.size(), sent + LastStart.BATCH_MAX));
+      engine.await(
+          () -> engine.call(core -> core.backups().inherit(reached.orderSequenceBelow(), starts)));
+      sent += starts.size();
+    } while (sent < all.size());
   }
 
   /**

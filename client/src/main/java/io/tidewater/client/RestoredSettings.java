@@ -11,8 +11,11 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.TypeName;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Gives a cluster a backup's policies, limits and schedules. It lifts no pause. */
 final class RestoredSettings {
@@ -105,7 +108,58 @@ final class RestoredSettings {
     // Those that shrink make room for the others.
     policies.entrySet().stream()
         .sorted(Comparator.comparing(each -> growthOf(each, map.policies()) >= 0))
-        .forEachOrdered(each -> admin.restorePolicy(each.getKey(), each.getValue()));
+        .map(Map.Entry::getKey)
+        .forEachOrdered(name -> admin.restorePolicy(name, keepingAnyPause(ofBackup(name))));
+  }
+
+  private Policy ofBackup(TypeName name) {
+    return Objects.requireNonNull(backup.policies().get(name));
+  }
+
+  /** An operator may pause anything while the restore runs, so this leaves that field alone. */
+  private static PolicyChange keepingAnyPause(Policy policy) {
+    boolean pauses = Boolean.TRUE.equals(policy.paused());
+    return new PolicyChange(
+        pauses ? policy : policy.withPaused(null),
+        List.copyOf(EnumSet.complementOf(EnumSet.of(PolicyChange.Field.PAUSED))),
+        /* expected= */ null,
+        /* restored= */ true);
+  }
+
+  /**
+   * Sets {@code paused} as the backup has it, where that lifts no pause of the operator's. It comes
+   * last, so that it knows of all that were set while the cluster was closed.
+   */
+  void finishPauses(ClusterMap present) {
+    policies.forEach((name, wanted) -> {
+      Policy own = present.policies().getOrDefault(name, Policy.EMPTY);
+      TypeName queue = new TypeName(name.queue(), TypeName.ANY);
+      boolean inheritsPause =
+          own.paused() == null
+              && isPaused(present.policies(), queue)
+              && !isPaused(backup.policies(), queue);
+      if (!Objects.equals(own.paused(), wanted.paused())
+          && !Boolean.TRUE.equals(wanted.paused())
+          && !isPaused(present.policies(), name)
+          && !inheritsPause) {
+        replaceUnlessEdited(name, own, own.withPaused(wanted.paused()));
+      }
+    });
+  }
+
+  private static boolean isPaused(Map<TypeName, Policy> policies, TypeName name) {
+    return Boolean.TRUE.equals(policies.getOrDefault(name, Policy.EMPTY).paused());
+  }
+
+  private void replaceUnlessEdited(TypeName name, Policy before, Policy after) {
+    try {
+      admin.restorePolicy(
+          name, new PolicyChange(after, PolicyChange.DELETE.clear(), before, /* restored= */ true));
+    } catch (TidewaterException e) {
+      if (!e.code().equals(PolicyChange.CONFLICT)) {
+        throw e;
+      }
+    }
   }
 
   void setSchedules() {

@@ -27,6 +27,8 @@ class OverlappingRestoresTest {
   void backUpOneJob() throws IOException {
     try (var old = EmbeddedTidewater.start()) {
       old.client().enqueue("t", "");
+      old.client().admin().changePolicy("default", "*", new PolicyEdit().concurrency(5));
+      old.client().admin().changePolicy("mail", "urgent", new PolicyEdit().paused(false));
       var out = new ByteArrayOutputStream();
       old.client().admin().backups().write(out, _ -> {});
       backup = out.toByteArray();
@@ -69,5 +71,16 @@ class OverlappingRestoresTest {
     assertThatThrownBy(() -> late.run(_ -> {})).hasMessageContaining("has jobs");
 
     assertThat(admin.purge(Selections.all()).run()).isOne();
+  }
+
+  @Test
+  void liftsNoPauseThatIsSetMeanwhile() throws IOException {
+    Backups.Load late = begin();
+    admin.changePolicy("default", "*", new PolicyEdit().paused(true));
+
+    late.run(_ -> admin.changePolicy("mail", "*", new PolicyEdit().paused(true)));
+
+    assertThat(admin.topology().policyOf("default", "t").paused()).isTrue();
+    assertThat(admin.topology().policyOf("mail", "urgent").paused()).isTrue();
   }
 }

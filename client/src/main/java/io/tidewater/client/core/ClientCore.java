@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -249,23 +248,6 @@ public final class ClientCore {
         .thenApply(page -> page.count() > 0);
   }
 
-  /** Sends each shard from this hash on a {@link ShardRequest.HoldEnds}. */
-  public CompletableFuture<List<ShardReply.EndsHeld>> holdEnds(
-      long firstHash, long backup, long millis, boolean renews) {
-    return shardCalls
-        .ask(
-            ShardReply.EndsHeld.class,
-            firstHash,
-            Caller.PATIENT,
-            (request, shard) ->
-                new ShardRequest.HoldEnds(request, shard, firstHash, backup, millis, renews))
-        .thenCompose(held ->
-            (held.lastHash() == Long.MAX_VALUE
-                    ? CompletableFuture.completedFuture(List.<ShardReply.EndsHeld>of())
-                    : holdEnds(held.lastHash() + 1, backup, millis, renews))
-                .thenApply(rest -> Stream.concat(Stream.of(held), rest.stream()).toList()));
-  }
-
   /** With no queue, it fails as {@code ambiguous} if several have the ID. */
   public CompletableFuture<Optional<JobView>> lookUp(@Nullable String queue, String id) {
     return shardCalls.lookUp(queue, id, true);
@@ -336,16 +318,8 @@ public final class ClientCore {
     return followUps.ask(ShardReply.Pulled.class, request.firstHash(), Caller.PATIENT, request::to);
   }
 
-  /** See {@link ShardRequest.ListTicks}. */
-  public CompletableFuture<ShardReply.TickPage> listTicks(
-      long firstHash, long lastHash, @Nullable Map<String, Long> afterMillis, long throughMillis) {
-    return shardCalls.ask(
-        ShardReply.TickPage.class,
-        firstHash,
-        Caller.PATIENT,
-        (request, shard) ->
-            new ShardRequest.ListTicks(
-                request, shard, firstHash, lastHash, afterMillis, throughMillis));
+  public BackupCalls backups() {
+    return new BackupCalls(cluster, shardCalls, this::topology);
   }
 
   /**

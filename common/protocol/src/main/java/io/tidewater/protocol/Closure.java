@@ -51,7 +51,9 @@ public enum Closure {
   public boolean admits(ShardRequest request) {
     return switch (this) {
       case RESTORING ->
-          request instanceof ShardRequest.Settle || request instanceof ShardRequest.Restore;
+          request instanceof ShardRequest.Settle
+              || request instanceof ShardRequest.Restore
+              || request instanceof ShardRequest.Inherit;
       case STANDBY -> false;
       case REPLACED -> onlyReads(request);
     };
@@ -63,6 +65,8 @@ public enum Closure {
         || request instanceof ShardRequest.FindBatch
         || request instanceof ShardRequest.GetBound
         || request instanceof ShardRequest.HoldEnds
+        || request instanceof ShardRequest.HoldForBackup
+        || request instanceof ShardRequest.ListLastStarts
         || request instanceof ShardRequest.ListTicks
         || (request instanceof ShardRequest.Sweep sweep && sweep.operation().lists());
   }

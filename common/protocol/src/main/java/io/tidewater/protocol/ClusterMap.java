@@ -137,6 +137,11 @@ public record ClusterMap(
     return formatVersion >= version;
   }
 
+  /** Whether shards can keep their records as they were at one cut, which a backup needs. */
+  public boolean allowsCuts() {
+    return hasFormat(8);
+  }
+
   /**
    * Whether a letter that died at this time may lack the mark of a later job that took its ID or
    * replaced its payload. Formats below 6 stored no such mark.

@@ -302,6 +302,7 @@ class BatchTest {
 
   @Test
   void aBackupHasTheEndOfAPartThatCompletedAfterItsFinalJobWasRead() {
+    cluster.setFormat(7);
     String part = add(open("f", Awaits.of(1)), 0);
     cluster.ask("", shard -> new ShardRequest.HoldEnds(1, shard, 0, 42, HOUR, false));
     List<JobView> backup = new ArrayList<>(user.backUp().subList(0, 1));
@@ -321,6 +322,7 @@ class BatchTest {
 
   @Test
   void aResentRenewalDoesNotHideThatAHoldHasLapsed() {
+    cluster.setFormat(7);
     cluster.ask("", shard -> new ShardRequest.HoldEnds(1, shard, 0, 42, 100, false));
     cluster.world.runFor(1_000);
 
@@ -332,6 +334,7 @@ class BatchTest {
 
   @Test
   void aBackupBeginsOnlyOnceEarlierCompletionsAreCounted() {
+    cluster.setFormat(7);
     boolean[] isCut = {true};
     cluster.world.network().tap((_, _, each) -> !(isCut[0] && each instanceof BatchMessage));
     cluster.complete(add(open("f", Awaits.of(1)), 0));

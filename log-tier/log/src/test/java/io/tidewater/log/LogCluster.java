@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Three simulated log nodes, and a client that retries until it has an answer. */
 final class LogCluster {
-  private static final long MIDDLE = Long.MAX_VALUE / 2;
+  static final long MIDDLE = Long.MAX_VALUE / 2;
 
   final World world;
   final List<Host<LogNode>> hosts = new ArrayList<>();
@@ -58,6 +58,7 @@ final class LogCluster {
   private @Nullable Definitions definitions;
   private @Nullable String closedFor;
   private long clusterId = 1;
+  private int format = ClusterMap.FORMAT_MAX;
 
   private @Nullable Long lettersMarkedFromMillis;
   private long serials;
@@ -113,7 +114,7 @@ final class LogCluster {
             new ClusterMap(
                     clusterId,
                     topology.map().version() + 1,
-                    ClusterMap.FORMAT_MAX,
+                    format,
                     nodes.size(),
                     members,
                     nodes,
@@ -333,6 +334,15 @@ final class LogCluster {
         new Outcome(
             new LeaseToken(key, 1, 1, 1, 0, null, null, mark()), Outcome.Action.COMPLETE, "", 0);
     ask(id, shard -> new ShardRequest.Settle(1, shard, false, List.of(done)));
+  }
+
+  long lastHashOfShardWith(long hash) {
+    return Objects.requireNonNull(topology.shardOf(hash)).lastHash();
+  }
+
+  void setFormat(int version) {
+    format = version;
+    publish(topology.map().shards(), List.of());
   }
 
   void setClusterId(long id) {

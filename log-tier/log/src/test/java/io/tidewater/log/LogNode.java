@@ -17,6 +17,7 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Program;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class LogNode implements Program {
   final Map<Integer, Group> groups = new TreeMap<>();
   @Nullable ShardLeader leader;
 
+  /** The latest of each shard. */
+  final Map<Integer, ShardLeader> leaders = new HashMap<>();
+
   LogNode(Platform bare, long quotaBytes) throws IOException {
     this(bare, quotaBytes, MEMORY_BYTES, Long.MAX_VALUE);
   }
@@ -46,6 +50,7 @@ final class LogNode implements Program {
 
   private ShardLeader.Listener attach(ShardLeader attached) {
     leader = attached;
+    leaders.put(attached.shard(), attached);
     return new NoRelay();
   }
 

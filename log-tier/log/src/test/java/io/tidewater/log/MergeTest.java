@@ -305,4 +305,26 @@ class MergeTest {
     assertThat(target.show("doc").state()).isEqualTo(JobView.State.WAITING);
     assertThat(target.sweep(Operation.LIST_DEAD, ALL)).isEmpty();
   }
+
+  @ParameterizedTest(name = "its ID had passed on: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMergedLetterThatHasCompletedSinceRunsAgainOnlyIfItsKeyIsNamed(boolean hadPassedOn) {
+    target.enqueue("doc", "letter");
+    target.run("doc", Action.FAIL_PERMANENTLY);
+    if (hadPassedOn) {
+      target.enqueue("doc", "later job");
+      target.cluster.cancel("doc");
+    }
+    List<JobView> backup = target.backUp();
+    target.cluster.rememberRareIdsFor(HOUR);
+    target.sweep(Operation.REDRIVE, ALL);
+    target.run("doc", Action.COMPLETE);
+
+    target.merge(backup);
+    target.sweep(Operation.REDRIVE, ALL);
+
+    assertThat(target.contents()).containsExactly("letter DEAD");
+    target.cluster.redrive("doc");
+    assertThat(target.contents()).containsExactly("letter WAITING");
+  }
 }

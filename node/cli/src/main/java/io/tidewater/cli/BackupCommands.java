@@ -22,8 +22,7 @@ final class BackupCommands {
   @Command(
       name = "backup",
       header = "Copy a running cluster's jobs, dead letters and policies to a file.",
-      description =
-          "It holds every job that was saved before it began, and had not finished when it ended.")
+      description = "It holds the cluster's jobs as they were at one moment, just after it began.")
   static final class Backup extends ClientCommand {
     @Parameters(paramLabel = "FILE", description = "It must not exist yet.")
     private Path file = Path.of("");
@@ -39,9 +38,7 @@ final class BackupCommands {
           json ->
               json.writeNumberProperty("backed_up", summary.jobs())
                   .writeNumberProperty("damaged", summary.damaged());
-      output.print(
-          counts.and(Output.strings("unchecked_keys", summary.uncheckedKeys())),
-          String.format(Locale.ROOT, "%,d jobs backed up", summary.jobs()));
+      output.print(counts, String.format(Locale.ROOT, "%,d jobs backed up", summary.jobs()));
       summary.flaws().forEach(output::note);
       return summary.flaws().isEmpty();
     }

@@ -107,13 +107,11 @@ class BackupOfChainsTest {
     }
   }
 
-  /** Such a step is met twice: by the first reading, and among the jobs that were added later. */
   @Test
   void aStepThatIsSavedAsTheBackupBeginsIsNotTakenWithItsFollowUp() throws Exception {
     var backup = new ByteArrayOutputStream();
     try (DatedNode old = start("old")) {
       Tidewater client = old.client();
-      // The later jobs are read only if an ordered one leaves its line.
       client.enqueue(step("ordered:").orderKey("key"));
       client.admin().backups().write(new ByteArrayOutputStream(), _ -> {});
       var hasRead = new AtomicBoolean();

@@ -32,12 +32,11 @@ class BackupOfReusedIdsTest {
           client.enqueue(step(4, "sync"));
         };
 
-    assertThat(restored(Operation.LIST_WAITING, meanwhile))
-        .isIn(List.of("t2"), List.of("t2", "t3"), List.of("t2", "t3", "t4"));
+    assertThat(restored(Operation.LIST_WAITING, meanwhile)).containsExactly("t1", "t2");
   }
 
   @Test
-  void norDoesItHideALetterThatWasRedriven() throws Exception {
+  void norDoesItHideAJobThatDiedAndWasRedriven() throws Exception {
     Consumer<Tidewater> meanwhile =
         client -> {
           redriveTheFirst(client);
@@ -45,7 +44,7 @@ class BackupOfReusedIdsTest {
           client.enqueue(step(4, "sync"));
         };
 
-    assertThat(restored(Operation.LIST_DEAD, meanwhile)).containsExactly("t1");
+    assertThat(restored(Operation.LIST_WAITING, meanwhile)).containsExactly("t1", "t2");
   }
 
   private static void redriveTheFirst(Tidewater client) {

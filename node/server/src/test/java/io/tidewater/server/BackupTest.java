@@ -71,7 +71,7 @@ class BackupTest {
   private DatedNode startSample() throws IOException, InterruptedException {
     new SampleCheck(Path.of("src/test/resources/formats/data-index-3.zip"), folder)
         .checkWhatIsSpilled();
-    return start("data");
+    return start("data").onceUpgraded();
   }
 
   private static List<Object> pastOf(JobView view) {
@@ -156,7 +156,9 @@ class BackupTest {
       client.admin().backups().write(file, _ -> client.admin().redrive(Selections.all()).run());
       fresh.client().admin().backups().restore(file, false, _ -> {});
 
-      assertThat(fresh.client().admin().lookUp("dead").map(JobView::attempts)).hasValue(0);
+      assertThat(fresh.client().admin().lookUp("dead").map(JobView::state))
+          .hasValue(JobView.State.DEAD);
+      assertThat(fresh.client().admin().stats(false).unfinished()).isEqualTo(10_000);
     }
   }
 
@@ -167,7 +169,6 @@ class BackupTest {
       Tidewater client = old.client();
       client.enqueue(JobRequest.of("t", "").queue("a").id("job"));
       enqueue(client, 10_000, _ -> JobRequest.of("t", "").queue("behind"));
-      // The backup follows this one to its new number, and so meets the first again.
       client.enqueue(JobRequest.of("t", "").queue("b").id("unread"));
       report(client, "b", Outcome.Action.FAIL_PERMANENTLY, 0);
 
@@ -188,8 +189,8 @@ class BackupTest {
 
       assertThat(fresh.client().admin().listDead(Selections.all(), 10, null).jobs())
           .extracting(view -> view.job().id(), JobView::cause)
-          .containsExactly(tuple("job", JobView.Cause.DISPLACED));
-      assertThat(fresh.client().admin().stats(false).unfinished()).isEqualTo(10_002);
+          .containsExactly(tuple("unread", JobView.Cause.FAILED));
+      assertThat(fresh.client().admin().stats(false).unfinished()).isEqualTo(10_001);
     }
   }
 
@@ -458,8 +459,8 @@ class BackupTest {
                 }
               });
 
-      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(redriven ? 5_002 : 5_001);
-      assertThat(nextOf(fresh, "o").type()).isEqualTo("t3");
+      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(5_003);
+      assertThat(typesRunIn(fresh, "o", 3)).containsExactly("t1", "t2", "t3");
     }
   }
 
@@ -519,6 +520,17 @@ class BackupTest {
     };
   }
 
+  private static List<String> typesRunIn(DatedNode node, String queue, int count) {
+    var leases = node.client().leases();
+    List<String> types = new ArrayList<>();
+    while (types.size() < count) {
+      var next = leases.lease(queue, List.of(), 1, 30_000, 30_000).jobs().join().getFirst();
+      types.add(next.job().type());
+      leases.report(List.of(Outcome.of(next.lease(), Outcome.Action.COMPLETE))).join();
+    }
+    return types;
+  }
+
   private static Job nextOf(DatedNode node, String queue) {
     var leased = node.client().leases().lease(queue, List.of(), 1, 30_000, 30_000);
     return leased.jobs().join().getFirst().job();
@@ -562,9 +574,8 @@ class BackupTest {
                 }
               });
 
-      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(2);
-      assertThat(nextOf(fresh, "a").type()).isEqualTo("t3");
-      assertThat(nextOf(fresh, "b").type()).isEqualTo("t1");
+      assertThat(restore(fresh, out.toByteArray(), false)).isEqualTo(3);
+      assertThat(typesRunIn(fresh, "a", 3)).containsExactly("t1", "t2", "t3");
     }
   }
 
@@ -596,7 +607,7 @@ class BackupTest {
           client.enqueue(message(4, "lock"));
         });
 
-    assertThat(List.of("open", "close", "lock")).startsWith(restored.toArray(String[]::new));
+    assertThat(restored).containsExactly("lock", "open");
   }
 
   @Test
@@ -608,7 +619,7 @@ class BackupTest {
           client.admin().redrive(Selections.all()).run();
         });
 
-    assertThat(restored).containsExactly("open", "close", "lock");
+    assertThat(restored).containsExactly("lock", "open");
   }
 
   /** With an ID as SQS gives it. */
@@ -659,7 +670,7 @@ class BackupTest {
           };
 
       assertThat(client.admin().backups().write(OutputStream.nullOutputStream(), meanwhile).jobs())
-          .isIn(0L, 3L);
+          .isEqualTo(3);
     }
   }
 

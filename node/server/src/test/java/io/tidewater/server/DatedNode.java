@@ -2,6 +2,7 @@ package io.tidewater.server;
 
 import io.tidewater.client.Tidewater;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.server.runtime.SystemClock;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +37,14 @@ record DatedNode(Server server, String address, Tidewater client) implements Aut
     }
     return new DatedNode(
         server, config.advertise(), Tidewater.builder(config.advertise()).token(token).build());
+  }
+
+  /** An upgraded cluster raises its format a moment after it starts, and a backup needs that. */
+  DatedNode onceUpgraded() throws InterruptedException {
+    while (!client.admin().topology().map().hasFormat(ClusterMap.FORMAT_MAX)) {
+      Thread.sleep(50);
+    }
+    return this;
   }
 
   @Override

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.client.Admin;
 import io.tidewater.client.Backups;
 import io.tidewater.client.JobRequest;
+import io.tidewater.client.PolicyEdit;
 import io.tidewater.client.Receipt;
 import io.tidewater.client.Selections;
 import io.tidewater.client.Tidewater;
@@ -27,7 +28,9 @@ import io.tidewater.protocol.TypeName;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -422,6 +425,50 @@ class RestoreAndMergeTest {
 
       assertThat(live.client().admin().stats(false).unfinished()).isOne();
       assertThat(live.client().admin().stats(false).salvagedCount()).isEqualTo(JOBS);
+    }
+  }
+
+  @Test
+  void aFileWithBytesBehindTheBackupsEndIsRefusedBeforeAnythingChanges() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      old.client().enqueue("t", "");
+      Path joined = Files.write(folder.resolve("joined"), backUp(old));
+      Files.write(joined, backUp(old), StandardOpenOption.APPEND);
+      Admin admin = fresh.client().admin();
+
+      assertThatThrownBy(() -> admin.backups().restore(joined, false, _ -> {}))
+          .hasMessageContaining("more bytes follow");
+
+      assertThat(admin.purge(Selections.all()).run()).isZero();
+    }
+  }
+
+  @Test
+  void aSlowRateKeepsItsIntervalThroughARestore() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = start("fresh")) {
+      old.client().admin().changePolicy("default", "t", new PolicyEdit().rate(0.001));
+      enqueue(old.client(), 2, i -> JobRequest.of("t", "").id("j" + i));
+      assertThat(leaseAny(old, 30_000)).isOne();
+
+      restore(fresh, backUp(old), false);
+
+      assertThat(leaseAny(fresh, 8_000)).isZero();
+      fresh.client().admin().changePolicy("default", "t", new PolicyEdit().rate(100));
+      assertThat(leaseAny(fresh, 30_000)).isOne();
+    }
+  }
+
+  @Test
+  void aClusterWhoseClockIsBehindGoesOnFromItsBackupsTime() throws Exception {
+    try (DatedNode old = start("old");
+        DatedNode fresh = DatedNode.start(folder.resolve("fresh"), Sample.WRITTEN_AT)) {
+      long beforeMillis = old.client().admin().stats(false).timeMillis();
+
+      restore(fresh, backUp(old), false);
+
+      assertThat(fresh.client().admin().stats(false).timeMillis()).isGreaterThan(beforeMillis - 1);
     }
   }
 }

@@ -46,7 +46,7 @@ class StoredFormatTest {
     Path backup = copy.resolve("backup");
     Instant later = Sample.WRITTEN_AT.plus(Duration.ofMinutes(10));
     try (DatedNode upgraded = DatedNode.start(copy.resolve("data"), later)) {
-      upgraded.client().admin().backups().write(backup, _ -> {});
+      upgraded.onceUpgraded().client().admin().backups().write(backup, _ -> {});
     }
 
     try (DatedNode restored = DatedNode.start(copy.resolve("restored"), later.plusSeconds(600))) {

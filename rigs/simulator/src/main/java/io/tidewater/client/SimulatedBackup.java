@@ -1,7 +1,5 @@
 package io.tidewater.client;
 
-import io.tidewater.client.core.ClientCore;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.TypeName;
@@ -26,15 +24,10 @@ public record SimulatedBackup(
   public interface Cluster extends Export.Cluster {}
 
   /** Throws whatever a call to the cluster does. */
-  public static SimulatedBackup of(Cluster cluster, long name) {
-    ClusterMap map = cluster.ask(ClientCore::presentTopology).map();
-    var start =
-        new BackupFile.Start(
-            map.clusterId(), map.policies(), Map.of(), Map.of(), map.usedQueues(), name, null);
+  public static SimulatedBackup of(Cluster cluster) {
     var file = new ByteArrayOutputStream();
-    try (var export = new Export(cluster, name, file, Backups.temporaryFolder(), _ -> {})) {
-      BackupFile.writeStart(file, start);
-      Backups.Summary summary = export.run();
+    try {
+      Backups.Summary summary = Export.write(cluster, file, _ -> {});
       var reader = new BackupReader(new ByteArrayInputStream(file.toByteArray()));
       List<List<JobView>> parts = new ArrayList<>();
       reader.forEachPart(parts::add, _ -> {});

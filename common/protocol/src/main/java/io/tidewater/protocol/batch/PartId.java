@@ -1,6 +1,8 @@
 package io.tidewater.protocol.batch;
 
+import io.tidewater.protocol.Job;
 import io.tidewater.protocol.MadeId;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,5 +38,10 @@ public record PartId(BatchHandle batch, int part) {
   /** Both must pass {@link #check}. */
   public static String of(String batch, int part) {
     return MadeId.ofPart(batch + "." + part);
+  }
+
+  /** All that a debt needs of a part whose record has gone. */
+  public static Job bareJobOf(BatchHandle batch, int part) {
+    return new Job(of(batch.toString(), part), batch.queue(), "part", 0, 0, Map.of(), new byte[0]);
   }
 }

@@ -1,8 +1,10 @@
 package io.tidewater.protocol.message;
 
+import io.tidewater.protocol.CutMark;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LastStart;
 import io.tidewater.protocol.TenantCount;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
@@ -87,6 +89,25 @@ public sealed interface ShardReply extends Reply {
   @Tag(5615)
   record EndsHeld(long requestId, long lastHash, boolean hasLapsed, long belowSequence)
       implements ShardReply {}
+
+  /**
+   * The shard serves hashes up to {@code lastHash}. The answer to a {@code MARK} is only a hint,
+   * which that to the {@code RESUME} confirms.
+   *
+   * @param isHeld whether it has the hold
+   * @param mark in answer to a {@code RESUME}, if the shard has committed nothing since its mark
+   */
+  @Tag(7203)
+  record HeldForBackup(long requestId, long lastHash, boolean isHeld, @Nullable CutMark mark)
+      implements ShardReply {}
+
+  /** The shard serves hashes up to {@code lastHash}. It has more if these are a full batch. */
+  @Tag(7204)
+  record LastStarts(long requestId, long lastHash, List<LastStart> starts) implements ShardReply {}
+
+  /** The shard serves hashes up to {@code lastHash}. */
+  @Tag(7205)
+  record Inherited(long requestId, long lastHash) implements ShardReply {}
 
   /**
    * Jobs' records as they are stored, and what comes with them, in a form that only shards read.

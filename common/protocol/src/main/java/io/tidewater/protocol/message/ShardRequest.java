@@ -3,6 +3,7 @@ package io.tidewater.protocol.message;
 import io.tidewater.protocol.CancelCall;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.LastStart;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
@@ -280,6 +281,8 @@ public sealed interface ShardRequest extends Request {
    * ShardReply.TickPage}.
    *
    * @param afterMillis by schedule, where to begin. Null asks only how far the shard has got
+   * @param withMade set if those that have made their jobs are wanted too, for all these hashes.
+   *     From cluster format 8
    */
   @Tag(2110)
   record ListTicks(
@@ -288,7 +291,8 @@ public sealed interface ShardRequest extends Request {
       long firstHash,
       long lastHash,
       @Nullable Map<String, Long> afterMillis,
-      long throughMillis)
+      long throughMillis,
+      @Extension(7200) @Nullable Boolean withMade)
       implements ShardRequest {}
 
   /**
@@ -350,8 +354,9 @@ public sealed interface ShardRequest extends Request {
       implements ShardRequest {}
 
   /**
-   * For a backup: has the shard keep the ends of the parts that it has now, also once their batches
-   * have counted them. Answered by {@link ShardReply.EndsHeld}.
+   * For a backup by release 0.5.0, at cluster format 7: has the shard keep the ends of the parts
+   * that it has now, also once their batches have counted them. Answered by {@link
+   * ShardReply.EndsHeld}.
    *
    * @param backup a random name
    * @param millis for how long from now; 0 ends it
@@ -363,6 +368,65 @@ public sealed interface ShardRequest extends Request {
       implements ShardRequest {
     public static final long MILLIS_MAX = 600_000;
   }
+
+  /**
+   * One step of a backup, which has the shard keep its records as they were at a cut until they
+   * have been read. Answered by {@link ShardReply.HeldForBackup}. From cluster format 8.
+   *
+   * @param cut a random name
+   * @param read only in a renewal: what the shard need keep no longer
+   */
+  @Tag(7200)
+  record HoldForBackup(
+      long requestId, int shard, long firstHash, long cut, Step step, @Nullable Read read)
+      implements ShardRequest {
+    /** A hold that is not renewed for so long ends. */
+    public static final long LASTS_MILLIS = 45_000;
+
+    /** The code of the error that a reading gets once its hold has ended. */
+    public static final String LAPSED = "backup_lapsed";
+
+    public static final String LAPSED_REASON =
+        "a shard no longer keeps the backup's jobs, as the backup stood still for "
+            + LASTS_MILLIS / 1_000
+            + " s or the shard lost data; take it again";
+
+    /** What is asked. */
+    public enum Step {
+      /** Makes the hold last longer, if there is one. It is answered after a commit. */
+      RENEW,
+      /** Begins the hold. The shard then commits nothing more until the next step. */
+      MARK,
+      /** Every shard has marked. */
+      RESUME,
+      END
+    }
+
+    /** The hashes up to {@code lastHash} have been read up to a cursor, or with none wholly. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    public record Read(long lastHash, byte @Nullable [] cursor) {}
+  }
+
+  /**
+   * For a backup: lists the last starts of slow rates, in order. Answered by {@link
+   * ShardReply.LastStarts}. From cluster format 8.
+   *
+   * @param after null at first
+   */
+  @Tag(7201)
+  record ListLastStarts(long requestId, int shard, long firstHash, @Nullable LastStart after)
+      implements ShardRequest {}
+
+  /**
+   * For a restore or a merge: has the shard go on from where another cluster had got to. It only
+   * ever moves it forward. Answered by {@link ShardReply.Inherited}. From cluster format 8.
+   *
+   * @param orderSequenceBelow no new job with an order key is to get a lower {@code sequence}
+   */
+  @Tag(7202)
+  record Inherit(
+      long requestId, int shard, long firstHash, long orderSequenceBelow, List<LastStart> starts)
+      implements ShardRequest {}
 
   /**
    * For a standby cluster: asks for the next page of a shard's records. Answered by {@link

@@ -1,6 +1,7 @@
 package io.tidewater.log.lead;
 
 import io.tidewater.consensus.Group;
+import io.tidewater.log.lead.backup.HeldRecords;
 import io.tidewater.log.lead.batches.CompletedParts;
 import io.tidewater.log.lead.batches.PartDebts;
 import io.tidewater.log.lead.order.Fronts;
@@ -150,6 +151,7 @@ public final class Proposals {
   private final SequenceSet finishing = new SequenceSet();
   private final ShardTables notes;
   private final CompletedParts completedParts;
+  private final HeldRecords heldRecords;
   private final Supplier<Policies> policies;
   private @Nullable Proposal open;
   private Changes.@Nullable Range range;
@@ -164,6 +166,8 @@ public final class Proposals {
   private long lookUpEndsAtNanos;
   private long errorChars;
   private long lettersVersion;
+  private long sentCount;
+  private long sendBelow = Long.MAX_VALUE;
   private boolean stopped;
 
   Proposals(
@@ -189,6 +193,7 @@ public final class Proposals {
     range = store.range();
     notes = store.notes().copyWithoutFences();
     completedParts = new CompletedParts(store, notes);
+    heldRecords = new HeldRecords(notes, this::owns, this::remove);
     lastOrderSequence = notes.numberedBelow();
   }
 
@@ -257,6 +262,11 @@ public final class Proposals {
         note(new Note.Numbered(sequence + SEQUENCES_LOGGED_AHEAD));
       }
     }
+  }
+
+  /** No new job with an order key will have a lower sequence. */
+  public void numberOrderedJobsFrom(long sequence) {
+    useOrderSequence(sequence);
   }
 
   public long lastOrderSequence() {
@@ -388,7 +398,7 @@ public final class Proposals {
   /** Gives a stand-in that is not yet applied a later end. */
   void prolong(Unapplied standIn, JobState.Remembered state) {
     beginChangeOf(standIn.ref());
-    addStatus(standIn.ref().with(Status.of(state, standIn.job()).with(standIn.ref().facts())));
+    change(standIn.ref(), Status.of(state, standIn.job()).with(standIn.ref().facts()));
   }
 
   void setState(JobRef job, JobState state) {
@@ -397,8 +407,7 @@ public final class Proposals {
 
   void setState(JobRef job, JobState state, BatchFacts facts) {
     lettersVersion += job.isDead() ? 1 : 0;
-    JobRef after = job.with(Status.of(state).freeingFirstPayload().with(facts));
-    addStatus(after);
+    JobRef after = change(job, Status.of(state).freeingFirstPayload().with(facts));
     if (job.isInLine() && !after.isInLine()) {
       fronts.left(job);
     }
@@ -406,7 +415,18 @@ public final class Proposals {
 
   /** It commits with the change before it. */
   public void setFacts(JobRef job, BatchFacts facts) {
-    addStatus(job.with(job.statusOrInitial().with(facts)));
+    change(job, job.statusOrInitial().with(facts));
+  }
+
+  private JobRef change(JobRef job, Status next) {
+    JobRef after = job.with(heldRecords.changing(latest(job), next));
+    addStatus(after);
+    return after;
+  }
+
+  private JobRef latest(JobRef job) {
+    JobRef newer = changed.get(job.sequence());
+    return newer != null ? newer : job;
   }
 
   /** Brings a state that an earlier release stored into today's form. */
@@ -427,8 +447,15 @@ public final class Proposals {
   }
 
   void finish(JobRef job) {
-    Invariant.check(finishing.add(job.sequence()), "a job ends once", job);
-    open().finished.addLong(job.sequence());
+    JobRef latest = latest(job);
+    Invariant.check(
+        !finishing.contains(job.sequence()) && !latest.isOnlyForBackups(), "a job ends once", job);
+    Status kept = heldRecords.removing(latest);
+    if (kept == null) {
+      remove(job.sequence());
+    } else {
+      addStatus(job.with(kept));
+    }
     lettersVersion += job.isDead() ? 1 : 0;
     if (job.isInLine()) {
       fronts.left(job);
@@ -453,8 +480,26 @@ public final class Proposals {
     return completedParts.hasAny();
   }
 
-  /** A walk over all records may have come to it before its job. */
-  void finishPayload(long sequence) {
+  /** For a later payload or a block. The change or the end of its job must follow. */
+  void finishPayload(JobRef job, long sequence) {
+    heldRecords.removingPayload(job, sequence);
+  }
+
+  /** Whether the job's end would leave a status, which takes room in the entry. */
+  boolean mayKeepForBackups() {
+    return notes.hasBackupHolds();
+  }
+
+  /** Removes a record that is only for backups, unless one of them still needs it. */
+  public void releaseIfRead(JobRef record) {
+    JobRef latest = latest(record);
+    if (latest.isOnlyForBackups() && heldRecords.removing(latest) == null) {
+      remove(record.sequence());
+    }
+  }
+
+  /** A walk over all records may have come to a later payload before its job. */
+  private void remove(long sequence) {
     if (finishing.add(sequence)) {
       open().finished.addLong(sequence);
     }
@@ -568,8 +613,8 @@ public final class Proposals {
     if (applied == null || finishing.contains(applied.sequence())) {
       return null;
     }
-    JobRef newer = changed.get(applied.sequence());
-    return newer != null ? newer : applied;
+    JobRef latest = latest(applied);
+    return latest.isOnlyForBackups() ? null : latest;
   }
 
   public boolean isChanging(long sequence) {
@@ -701,12 +746,28 @@ public final class Proposals {
     }
   }
 
+  /** Ends the open entry, and returns the position after all decisions so far. */
+  long markPosition() {
+    seal();
+    return sentCount + unsent.size();
+  }
+
+  /** Decisions from such a position on are not sent, and so neither commit nor are answered. */
+  void sendOnlyBelow(long position) {
+    sendBelow = position;
+  }
+
   void flush() {
-    if (open != null && (isFull() || hasGathered(open))) {
+    if (open != null && (isFull() || (sentCount < sendBelow && hasGathered(open)))) {
       seal();
     }
-    while (!stopped && !unsent.isEmpty() && group.canPropose() && !group.hasFullTail()) {
+    while (!stopped
+        && !unsent.isEmpty()
+        && sentCount < sendBelow
+        && group.canPropose()
+        && !group.hasFullTail()) {
       Proposal proposal = unsent.remove();
+      sentCount++;
       proposal.index = group.propose(Objects.requireNonNull(proposal.entry));
       proposal.entry = null;
       inFlight.add(proposal);

@@ -12,6 +12,8 @@ import io.tidewater.log.lead.admission.Resends;
 import io.tidewater.log.lead.admission.Schedules;
 import io.tidewater.log.lead.admission.SqsRetries;
 import io.tidewater.log.lead.admission.TickListing;
+import io.tidewater.log.lead.backup.BackupHolds;
+import io.tidewater.log.lead.backup.Inheritance;
 import io.tidewater.log.lead.batches.BatchCounts;
 import io.tidewater.log.lead.batches.EndHolds;
 import io.tidewater.log.lead.batches.NotedDebts;
@@ -198,6 +200,8 @@ public final class ShardLeader implements Issuer.Host {
   private final Moves moves;
   private final FollowUps followUps;
   private final EndHolds endHolds;
+  private final Cuts cuts;
+  private final BackupHolds backupHolds;
   private final PartDebts partDebts;
   private final NotedDebts notedDebts;
   private final Teller teller;
@@ -363,7 +367,9 @@ public final class ShardLeader implements Issuer.Host {
         new Sweeps(store, proposals, lookups, unfinished, deadLetters, batchSweeps, 2 * entryBytes);
     followUps =
         new FollowUps(store, proposals, transitions, hashRange, this::relay, admission, clock);
-    endHolds = new EndHolds(proposals, hashRange, clock);
+    endHolds = new EndHolds(proposals, hashRange, policies, clock);
+    cuts = new Cuts(proposals, clock);
+    backupHolds = new BackupHolds(group, store, proposals, hashRange, cuts, policies, clock);
     teller = new Teller(shard, platform, this::topology);
     partDebts = new PartDebts(store, proposals, transitions, hashRange, endHolds, teller, clock);
     notedDebts = new NotedDebts(store, proposals, partDebts, teller);
@@ -486,6 +492,11 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.FindBatch find -> batchCounts.lookUp(call, find);
       case ShardRequest.CloseBatch close -> batchCounts.close(call, close);
       case ShardRequest.HoldEnds hold -> endHolds.serve(call, hold, closure != null);
+      case ShardRequest.HoldForBackup hold -> backupHolds.serve(call, hold);
+      case ShardRequest.ListLastStarts list ->
+          new Inheritance(store, proposals, fences, hashRange, policies).list(call, list);
+      case ShardRequest.Inherit inherit ->
+          new Inheritance(store, proposals, fences, hashRange, policies).take(call, inherit);
       case ShardRequest.Pull pull -> standbys.serve(call, pull);
       case ShardRequest.Restore restore -> serveImport(client, call, restore);
       case ShardRequest.ListTicks ticks ->
@@ -580,6 +591,7 @@ public final class ShardLeader implements Issuer.Host {
       hashRange.tick();
       return;
     }
+    cuts.tick();
     standbys.tick();
     enqueues.tick();
     endWaits.tick();
@@ -600,6 +612,7 @@ public final class ShardLeader implements Issuer.Host {
       teller.tick();
     }
     if (relay != null) {
+      backupHolds.tick();
       turns.tick();
       blockedAges.tick();
       fifoDelays.tick();

@@ -126,6 +126,8 @@ public final class Transitions {
     JobRef record = proposals.current(found);
     if (record != null) {
       propose(record, decide(record, new Discard()), null, record.facts().owing(null));
+    } else {
+      proposals.releaseIfRead(found);
     }
   }
 
@@ -159,7 +161,7 @@ public final class Transitions {
     if (decision.change() instanceof Become(var next)) {
       Invariants.check(job.state(), decision.change());
       if (next instanceof Waiting) {
-        dropBlocks(facts);
+        dropBlocks(job, facts);
       }
       carryOut(
           job,
@@ -262,7 +264,8 @@ public final class Transitions {
     if (!decision.change().isTraceless()) {
       Invariants.check(job.state(), decision.change());
       proposals.beginChangeOf(job);
-    } else if (MadeId.mayBePart(job.hash()) && decision.change() instanceof Exit) {
+    } else if ((MadeId.mayBePart(job.hash()) || proposals.mayKeepForBackups())
+        && decision.change() instanceof Exit) {
       proposals.beginChange();
     }
     carryOut(job, decision, standIn, facts);
@@ -276,14 +279,14 @@ public final class Transitions {
       case Become(var state) -> proposals.setState(job, state, facts);
       case TakePayload(var payload, var state) -> {
         proposals.addPayload(payload);
-        proposals.setState(job, state);
         dropLaterPayloadOf(job);
+        proposals.setState(job, state);
       }
       case Exit exit -> {
         // Whatever counts for nothing leaves a job that carries on with the blocks, here or
         // elsewhere.
         if (facts.state() != null && decision.count() != Count.NOTHING) {
-          dropBlocks(facts);
+          dropBlocks(job, facts);
         }
         boolean isNoted = partEnd == PartEnd.COMPLETED && proposals.tryNoteCompletion(job);
         if (exit.epitaph() == null && exit.successor() == null) {
@@ -340,14 +343,14 @@ public final class Transitions {
     }
   }
 
-  private void dropBlocks(BatchFacts facts) {
-    facts.blockRecords().forEach(proposals::finishPayload);
+  private void dropBlocks(JobRef job, BatchFacts facts) {
+    facts.blockRecords().forEach(block -> proposals.finishPayload(job, block));
   }
 
   private void dropLaterPayloadOf(JobRef job) {
     Long version = job.version();
     if (version != null) {
-      proposals.finishPayload(version);
+      proposals.finishPayload(job, version);
     }
   }
 

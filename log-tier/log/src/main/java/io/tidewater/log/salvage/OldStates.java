@@ -256,7 +256,7 @@ final class OldStates {
    */
   @Nullable Status take(RecordScan.Found record) {
     Status status = statusOf(record);
-    if (status == null) {
+    if (status == null || status.isOnlyForBackups()) {
       return null;
     }
     Long version = status.versionSequence();

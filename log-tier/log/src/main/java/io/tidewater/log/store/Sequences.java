@@ -28,6 +28,8 @@ public final class Sequences {
     EXPIRING,
     /** Those that {@linkplain Status#owes owe their batch an end}, and some that are ending. */
     OWING,
+    /** Those that are {@linkplain Status#isOnlyForBackups only for backups}, and some others. */
+    ONLY_FOR_BACKUPS,
     BLOCKED,
     DEAD,
     REMEMBERED;
@@ -40,7 +42,7 @@ public final class Sequences {
         case WITH_STATUS -> RoaringBitmap.and(file.withStatus(), file.live());
         case NOT_DEAD_WITH_STATUS -> RoaringBitmap.andNot(WITH_STATUS.in(file), file.dead());
         case MAYBE_LEASED -> file.maybeLeased();
-        case ENDING, OWING -> file.ending();
+        case ENDING, OWING, ONLY_FOR_BACKUPS -> file.ending();
         case EXPIRING -> file.expiring();
         case BLOCKED -> file.blocked();
         case DEAD -> file.dead();
@@ -59,6 +61,7 @@ public final class Sequences {
         case ENDING -> status != null && status.mayRunOn();
         case EXPIRING -> status != null && status.hasOwnDeadline();
         case OWING -> status != null && status.owes();
+        case ONLY_FOR_BACKUPS -> status != null && status.isOnlyForBackups();
         case BLOCKED -> status != null && status.isBlocked();
         case DEAD -> status != null && status.kind() == Status.Kind.DEAD;
         case REMEMBERED -> status != null && status.isNoJob();
@@ -86,6 +89,14 @@ public final class Sequences {
   /** Whether the shard has given out this number since it last started empty. */
   public boolean isUsed(long sequence) {
     return sequence >= firstOfLife() && sequence < store.nextSequence();
+  }
+
+  /** Whether the record with this number is here, and a dead letter. */
+  public boolean isDead(long sequence) {
+    SpillFile file = store.cold().fileOf(sequence);
+    return store.hot().contains(sequence)
+        ? Kind.DEAD.matches(store.hot().statusOf(sequence))
+        : file != null && file.dead().contains(file.bit(sequence));
   }
 
   public long firstOfLife() {

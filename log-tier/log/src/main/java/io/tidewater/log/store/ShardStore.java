@@ -607,6 +607,11 @@ public final class ShardStore {
     return cold.unflushedErrorBytes() >= 2L * errorBytesPerWrite() && !storage.space().isFull();
   }
 
+  /** Whether changes that no worker paces should wait for a checkpoint. */
+  public boolean hasManyUnwrittenStatuses() {
+    return cold.unflushedMemoryBytes() >= 2L * storage.statusBytesPerWrite();
+  }
+
   /** Whether the next checkpoint is as large as the file system is sure to have room for. */
   public boolean fillsAWrite() {
     return cold.changedStatuses() * BYTES_PER_CHANGED_STATUS

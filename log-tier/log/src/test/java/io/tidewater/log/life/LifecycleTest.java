@@ -262,7 +262,8 @@ class LifecycleTest {
         status.sequel(),
         status.renewals(),
         status.edits(),
-        status.batchFacts());
+        status.batchFacts(),
+        status.forBackups());
   }
 
   private static List<Step> steps(Predicate<Step> test) {

@@ -2,17 +2,13 @@ package io.tidewater.simulator.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.client.BackedUpChains;
 import io.tidewater.client.core.Sweep;
+import io.tidewater.protocol.CutMark;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
-import io.tidewater.protocol.message.ShardReply.EndsHeld;
 import io.tidewater.simulator.history.Check;
 import io.tidewater.world.World;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * well as one that follows from it, or lack a chain that had yet to start when it began.
  */
 final class ChainBackups {
-  private static final long HOLD_MILLIS = 6_000;
   private static final Sweep EXPORT =
       new Sweep(
           Operation.EXPORT,
@@ -87,17 +82,17 @@ final class ChainBackups {
   }
 
   void take(Client client) {
-    long name = world.random().nextLong();
     Set<String> owed = new TreeSet<>(unstarted);
     client.when(
-        client.core().holdEnds(0, name, HOLD_MILLIS, false),
-        holds -> {
-          if (holds != null) {
+        client.core().backups().cut(),
+        cut -> {
+          if (cut != null) {
+            world.count(cut.voided() == 0 ? "a cut stood at once" : "a cut was void at first");
             owed.retainAll(unstarted);
-            // So few jobs need no file.
-            var reading = new Reading(client, name, new BackedUpChains(holds, Path.of("")), owed);
+            var reading = new Reading(client, cut.name(), owed);
             // As when other shards are read first.
-            client.after(world.random().nextLong(2_500), () -> reading.goOn(""));
+            client.after(
+                world.random().nextLong(2_500), () -> reading.goOn(cut.cursor(CutMark::jobs)));
           }
         });
   }
@@ -105,41 +100,36 @@ final class ChainBackups {
   private final class Reading {
     private final Client client;
     private final long name;
-    private final BackedUpChains chains;
     private final Set<String> owed;
     private final List<JobView> steps = new ArrayList<>();
 
-    Reading(Client client, long name, BackedUpChains chains, Set<String> owed) {
+    Reading(Client client, long name, Set<String> owed) {
       this.client = client;
       this.name = name;
-      this.chains = chains;
       this.owed = owed;
     }
 
     void goOn(@Nullable String cursor) {
       if (cursor == null) {
-        client.when(client.core().holdEnds(0, name, 0, true), this::judge);
+        client.when(client.core().backups().end(name), _ -> judge());
         return;
       }
       client.when(
           client.core().sweep(EXPORT, 1 + world.random().nextInt(3), cursor),
           page -> {
             if (page != null && page.skipped() == 0) {
-              try {
-                chains.choose(page.jobs()).stream().filter(JobView::isWhole).forEach(steps::add);
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-              client.after(world.random().nextLong(200), () -> goOn(page.cursor()));
+              page.jobs().stream().filter(JobView::isWhole).forEach(steps::add);
+              client.after(world.random().nextLong(200), () -> renewAndGoOn(page.cursor()));
             }
           });
     }
 
-    private void judge(@Nullable List<EndsHeld> holds) {
-      if (isOver
-          || holds == null
-          || holds.stream().anyMatch(EndsHeld::hasLapsed)
-          || steps.stream().anyMatch(step -> step.job().id().isEmpty())) {
+    private void renewAndGoOn(@Nullable String cursor) {
+      client.when(client.core().backups().renew(name, cursor), _ -> goOn(cursor));
+    }
+
+    private void judge() {
+      if (isOver || steps.stream().anyMatch(step -> step.job().id().isEmpty())) {
         return;
       }
       world.count("a backup of chains was judged");

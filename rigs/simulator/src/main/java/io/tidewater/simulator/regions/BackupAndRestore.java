@@ -38,6 +38,8 @@ public final class BackupAndRestore {
     var producers = new Producers(world, shape, primary, ledger);
     producers.start();
     var _ = new Workers(world, primary.clients().program(), ledger, /* isAtStandby= */ false);
+    var fanOuts = new FanOuts(world);
+    fanOuts.startIn(primary);
     RegionFaults faults = faultsIn(primary, fresh);
     world.runFor(shape.loadMillis() / 2);
     if (shape.splits()) {
@@ -48,6 +50,7 @@ public final class BackupAndRestore {
     SlowBackup backup = SlowBackup.of(world, primary);
     faults.end();
     producers.stop();
+    fanOuts.stop();
     primary.nodes().forEach(Host::powerLoss);
     primary.clients().powerLoss();
 
@@ -61,6 +64,7 @@ public final class BackupAndRestore {
     var _ = new Workers(world, fresh.clients().program(), ledger, /* isAtStandby= */ true);
     audit.checkJobs(world, fresh, shape);
     audit.checkTicks(backup.readAtMillis());
+    fanOuts.checkIn(fresh);
   }
 
   private RegionFaults faultsIn(Region region, Region other) {

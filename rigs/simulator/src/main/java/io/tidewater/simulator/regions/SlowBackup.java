@@ -2,13 +2,16 @@ package io.tidewater.simulator.regions;
 
 import io.tidewater.client.SimulatedBackup;
 import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Cut;
 import io.tidewater.client.core.Failure;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Schedule;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.simulator.history.Check;
 import io.tidewater.world.World;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -41,12 +44,26 @@ record SlowBackup(SimulatedBackup file, long beganAtMillis, long readAtMillis) {
         // As when an answer is lost.
         region.call(call).join();
       }
-      return region.call(call).join();
+      T answer = region.call(call).join();
+      if (answer instanceof Cut cut) {
+        world.count(cut.voided() == 0 ? "a cut stood at once" : "a cut was void at first");
+      }
+      return answer;
     }
 
     @Override
     public int jobsPerPart() {
       return world.random().nextInt(5, 60);
+    }
+
+    @Override
+    public Map<String, Schedule> schedules() {
+      return Map.of();
+    }
+
+    @Override
+    public long monotonicMillis() {
+      return world.nowMillis();
     }
 
     @Override
@@ -63,7 +80,7 @@ record SlowBackup(SimulatedBackup file, long beganAtMillis, long readAtMillis) {
     for (int tries = 1; ; tries++) {
       long beganAtMillis = world.nowMillis();
       try {
-        var file = SimulatedBackup.of(cluster, world.random().nextLong());
+        var file = SimulatedBackup.of(cluster);
         Check.NO_SAVED_JOB_LOST.require(file.summary().flaws().isEmpty(), file.summary()::toString);
         file.parts().stream().flatMap(List::stream).forEach(view -> count(world, view));
         return new SlowBackup(file, beganAtMillis, cluster.toldMillis);

@@ -2,9 +2,11 @@ package io.tidewater.simulator.scripts;
 
 import io.tidewater.client.Selections;
 import io.tidewater.client.core.ClientCore;
+import io.tidewater.client.core.Cut;
 import io.tidewater.client.core.Sweep;
 import io.tidewater.protocol.ClosedForRestore;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.CutMark;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Policy;
@@ -22,22 +24,33 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code Backups} writes and restores, but with no file, as that class needs threads. */
-record Backup(ClusterMap map, List<JobView> jobs) {
+record Backup(ClusterMap map, List<JobView> jobs, long orderSequenceBelow) {
   private static final String NAME = "script";
 
   static CompletableFuture<Backup> of(Nodes nodes) {
     return nodes
         .call(ClientCore::presentTopology)
         .thenCompose(topology ->
-            export(nodes, Operation.EXPORT, List.of())
-                .thenCompose(jobs -> export(nodes, Operation.EXPORT_FINISHED, jobs))
-                .thenApply(jobs -> new Backup(topology.map(), jobs)));
+            nodes
+                .call(core -> core.backups().cut())
+                .thenCompose(cut -> read(nodes, topology.map(), cut)));
+  }
+
+  private static CompletableFuture<Backup> read(Nodes nodes, ClusterMap map, Cut cut) {
+    return export(nodes, Operation.EXPORT, cut.cursor(CutMark::jobs), List.of())
+        .thenCompose(
+            jobs -> export(nodes, Operation.EXPORT_FINISHED, cut.cursor(CutMark::finished), jobs))
+        .thenCompose(jobs ->
+            nodes
+                .call(core -> core.backups().end(cut.name()))
+                .thenApply(_ -> new Backup(map, jobs, cut.orderSequenceBelow())));
   }
 
   private static CompletableFuture<List<JobView>> export(
-      Nodes nodes, Operation operation, List<JobView> before) {
+      Nodes nodes, Operation operation, String cursor, List<JobView> before) {
     return nodes
-        .call(core -> NativeCalls.sweep(core, new Sweep(operation, Selections.all(), false), null))
+        .call(
+            core -> NativeCalls.sweep(core, new Sweep(operation, Selections.all(), false), cursor))
         .thenApply(page -> Stream.concat(before.stream(), page.jobs().stream()).toList());
   }
 
@@ -57,7 +70,9 @@ record Backup(ClusterMap map, List<JobView> jobs) {
     }
     // The first run is cut short, and the second sends it all again.
     List<JobView> first = jobs.subList(0, random.nextInt(jobs.size() + 1));
-    return done.thenCompose(_ -> send(first, NAME, fresh, random))
+    return done.thenCompose(
+            _ -> fresh.call(core -> core.backups().inherit(orderSequenceBelow, List.of())))
+        .thenCompose(_ -> send(first, NAME, fresh, random))
         .thenCompose(_ -> send(jobs, NAME, fresh, random))
         .thenCompose(_ -> fresh.call(core -> core.control(settingClosure(Policy.EMPTY))));
   }

@@ -92,8 +92,8 @@ class StandbyTest extends PrimaryAndStandby {
     var _ = new Workers(world, primary.clients().program(), ledger, /* isAtStandby= */ false);
     world.runFor(5_000);
     if (isBackedUp) {
-      primary.call(core -> core.holdEnds(0, 1, 60_000, /* renews= */ false)).join();
-      primary.call(core -> core.holdEnds(0, 1, 0, /* renews= */ true)).join();
+      long cut = primary.call(core -> core.backups().cut()).join().name();
+      primary.call(core -> core.backups().end(cut)).join();
       world.runFor(3_000);
     }
     primary.nodes().forEach(Host::powerLoss);

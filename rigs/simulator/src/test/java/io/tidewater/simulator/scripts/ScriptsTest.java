@@ -88,7 +88,6 @@ class ScriptsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sequence-falls-after-restore", withExceptions = AssertionError.class)
   void aKeysSequenceRisesThroughAPowerCutAndARestore() {
     String job = "enqueue order=k\npoll wait=1100\ncomplete\n";
     String script = "seed 84300068603\n" + job + "power-cut\n" + job + "restore\n" + job;

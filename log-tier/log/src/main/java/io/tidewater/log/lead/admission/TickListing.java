@@ -4,6 +4,7 @@ import io.tidewater.cron.Ticks;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.store.entry.Changes.Range;
+import io.tidewater.log.store.entry.Changes.Ticked;
 import io.tidewater.protocol.Definitions.Scheduled;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a backup which ticks are still owed here, and where to find the jobs that they will make.
@@ -31,8 +33,9 @@ public record TickListing(Proposals proposals, byte[] laterJobs, Map<String, Sch
       call.redirect();
       return;
     }
-    long lastHash = Math.min(request.lastHash(), range.lastHash());
-    Map<String, Long> madeThrough = madeThrough(range);
+    boolean withMade = request.withMade() != null;
+    long lastHash = withMade ? request.lastHash() : Math.min(request.lastHash(), range.lastHash());
+    Map<String, Long> madeThrough = madeThrough(withMade ? null : range.ticked(), schedules);
     Map<String, Long> after = request.afterMillis();
     TickPage page =
         after == null
@@ -41,8 +44,10 @@ public record TickListing(Proposals proposals, byte[] laterJobs, Map<String, Sch
     proposals.afterCommit(() -> call.reply(page));
   }
 
-  private Map<String, Long> madeThrough(Range range) {
-    Map<String, Long> last = range.ticked() == null ? Map.of() : range.ticked().lastMillis();
+  /** By schedule, the time after which its ticks have made no job. */
+  public static Map<String, Long> madeThrough(
+      @Nullable Ticked ticked, Map<String, Scheduled> schedules) {
+    Map<String, Long> last = ticked == null ? Map.of() : ticked.lastMillis();
     Map<String, Long> through = new TreeMap<>();
     schedules.forEach((name, each) ->
         through.put(name, Math.max(each.sinceMillis(), last.getOrDefault(name, 0L))));

@@ -2,25 +2,29 @@ package io.tidewater.log.lead.batches;
 
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.lead.HashRange;
+import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.store.SequenceBits;
 import io.tidewater.log.store.entry.Note.EndsHeld;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
- * Keeps parts' debts while a backup is taken. It reads shards one after another, so a part could
- * else end after its final job was read and be gone before its own shard is, and the restored job
- * would await it in vain. Only parts that were saved before are kept, so the disk need not grow.
- * Chains' steps are kept in the same way, as their records tell the backup which follow-ups to
- * take.
+ * Keeps parts' debts while release 0.5.0 takes a backup, which it can only at cluster format 7. It
+ * reads shards one after another, so a part could else end after its final job was read and be gone
+ * before its own shard is, and the restored job would await it in vain. Only parts that were saved
+ * before are kept, so the disk need not grow. Chains' steps are kept in the same way, as their
+ * records tell the backup which follow-ups to take.
  */
 public final class EndHolds {
   private final Proposals proposals;
   private final HashRange hashRange;
+  private final Supplier<Policies> policies;
   private final Clock clock;
 
   /** The debts that their batches have confirmed. */
@@ -29,7 +33,9 @@ public final class EndHolds {
   /** An export lacks the {@link Note.EndsOwed}, so a hold begins only once those are confirmed. */
   private final List<Runnable> beginning = new ArrayList<>();
 
-  public EndHolds(Proposals proposals, HashRange hashRange, Clock clock) {
+  public EndHolds(
+      Proposals proposals, HashRange hashRange, Supplier<Policies> policies, Clock clock) {
+    this.policies = policies;
     this.proposals = proposals;
     this.hashRange = hashRange;
     this.clock = clock;
@@ -46,6 +52,12 @@ public final class EndHolds {
             .filter(hold -> hold.backup() == request.backup())
             .findAny()
             .orElse(null);
+    // One that began at format 7 may still end its hold.
+    if (policies.get().topology().map().allowsCuts() && request.millis() > 0) {
+      String reason = "this cluster has format 8; back it up with its own release's program";
+      call.reply(new Refusal.Rejected(call.id(), "invalid", reason));
+      return;
+    }
     long millis = Math.clamp(request.millis(), 0, ShardRequest.HoldEnds.MILLIS_MAX);
     long below = earlier != null ? earlier.belowSequence() : proposals.nextSequence();
     if (millis == 0) {

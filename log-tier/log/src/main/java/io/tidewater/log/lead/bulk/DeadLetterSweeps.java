@@ -7,8 +7,8 @@ import io.tidewater.log.lead.IdHolders;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.lead.Removals;
-import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.store.IdMatches;
+import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
@@ -85,7 +85,7 @@ public final class DeadLetterSweeps {
     }
     for (JobRef letter : letters) {
       JobRef dead = proposals.current(letter);
-      if (dead != null && store.contains(dead.sequence())) {
+      if (dead != null && new Sequences(store).isDead(dead.sequence())) {
         ScopedId id = ids.get(dead.sequence());
         if (id == null) {
           idHolders.delete(dead);
@@ -171,7 +171,10 @@ public final class DeadLetterSweeps {
       return true;
     }
     if (!dead.statusOrInitial().isSalvaged()) {
-      return false;
+      // A merge brings a letter back also if it has since been redriven and has completed.
+      return keys.isEmpty()
+          && dead.sequel() == Sequel.ID_FREED
+          && sameId.stream().anyMatch(job -> job.remembersCompletionAt(step.nowMillis()));
     }
     Stream<JobRef> rivals =
         sameId.stream()
@@ -181,13 +184,7 @@ public final class DeadLetterSweeps {
     }
     return rivals.findAny().isPresent()
         || dead.sequel() == Sequel.ANOTHER_JOB
-        || sameId.stream().anyMatch(job -> remembersCompletion(job, step.nowMillis()));
-  }
-
-  private static boolean remembersCompletion(JobRef record, long nowMillis) {
-    return record.state() instanceof Remembered(long untilMillis, Remembered.After after)
-        && after != Remembered.After.DELETION
-        && untilMillis > nowMillis;
+        || sameId.stream().anyMatch(job -> job.remembersCompletionAt(step.nowMillis()));
   }
 
   /** An enqueue marks only the last of very many letters, which then speaks for those before. */

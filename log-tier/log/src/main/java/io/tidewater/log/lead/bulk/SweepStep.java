@@ -250,7 +250,8 @@ public final class SweepStep {
             next.from(),
             next.to(),
             countedIds.from(next.from()),
-            leavesOut ? proposals.lettersVersion() : null)
+            leavesOut ? proposals.lettersVersion() : null,
+            null)
         .toBytes();
   }
 

@@ -33,21 +33,23 @@ import org.jspecify.annotations.Nullable;
 public final class Sweeps {
   private static final int JOBS_PER_STEP_MIN = 256;
   private static final int JOBS_PER_STEP_MAX = 1_024;
-  private static final Codec<Cursor> CURSOR = Codec.of(Cursor.class);
+  static final Codec<Cursor> CURSOR = Codec.of(Cursor.class);
 
   /**
    * The end is fixed at the first step, so that a sweep never meets the jobs that it made.
    *
    * @param lettersVersion once {@code counted} has left an ID out, the {@linkplain
    *     Proposals#lettersVersion version} at which its first letter still shows that it was counted
+   * @param cut for a backup's {@link HeldExport}
    */
   record Cursor(
       long from,
       long to,
       @Extension(1304) @Nullable List<CountedIds.Entry> counted,
-      @Extension(4701) @Nullable Long lettersVersion) {
+      @Extension(4701) @Nullable Long lettersVersion,
+      @Extension(7202) @Nullable Long cut) {
     Cursor(long from, long to) {
-      this(from, to, null, null);
+      this(from, to, null, null, null);
     }
 
     byte[] toBytes() {
@@ -92,6 +94,10 @@ public final class Sweeps {
           new Refusal.Rejected(call.id(), "invalid", "cursor is not one that this cluster issued"));
       return;
     }
+    if (cursor.cut() != null) {
+      new HeldExport(store, proposals, lookups, step, cursor, stepBytes).take();
+      return;
+    }
     if (ofFinished) {
       exportFinished(step, cursor);
       return;
@@ -101,6 +107,10 @@ public final class Sweeps {
         && !new Sequences(store).isOfThisLife(cursor.to())) {
       String reason = "a shard has been salvaged since this began; start it again";
       call.reply(new Refusal.Rejected(call.id(), "invalid", reason));
+      return;
+    }
+    if (outrunsCheckpoints(request)) {
+      call.redirect();
       return;
     }
     StoreReads reads = new StoreReads(store);
@@ -117,6 +127,14 @@ public final class Sweeps {
                         listed.sequences(), found -> take(step, cursor, listed, found))));
   }
 
+  /** During a backup each removal leaves a status, which memory holds until the index has it. */
+  private boolean outrunsCheckpoints(Sweep request) {
+    return proposals.notes().hasBackupHolds()
+        && !request.operation().lists()
+        && store.hasManyUnwrittenStatuses()
+        && !store.storage().space().isFull();
+  }
+
   /** Its end is left to the first step. */
   public static byte[] cursorOfLaterJobs(ShardStore store) {
     return new Cursor(store.nextSequence(), Long.MAX_VALUE).toBytes();
@@ -130,6 +148,9 @@ public final class Sweeps {
     var start = new Cursor(0, end);
     Cursor given = request.cursor().length == 0 ? start : CURSOR.decode(request.cursor());
     boolean exports = ofFinished || request.operation() == Operation.EXPORT;
+    if (given.cut() != null) {
+      return exports ? given : new Cursor(given.from(), given.to());
+    }
     boolean isOfThisLife =
         ofFinished
             ? numbers.firstOfLife() == 0 || numbers.markedWithLife(given.to()) == given.to()

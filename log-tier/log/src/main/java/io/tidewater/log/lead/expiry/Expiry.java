@@ -131,7 +131,7 @@ public final class Expiry {
 
   /** No worker paces it, and memory holds each dead letter's status until the index has it. */
   private boolean outrunsCheckpoints() {
-    return store.cold().unflushedMemoryBytes() >= 2L * store.storage().statusBytesPerWrite();
+    return store.hasManyUnwrittenStatuses();
   }
 
   private void planWalks() {

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +145,7 @@ public final class ImportCall {
     long bytes = 0;
     for (int i = 0; i < ids.size(); i++) {
       JobView view = request.jobs().get(i);
-      List<JobRef> sameId = view.isWhole() ? matches.of(ids.get(i)) : List.of();
+      List<JobRef> sameId = view.isWhole() ? inUse(matches.of(ids.get(i))) : List.of();
       for (JobRef record : twins.unread(view.job(), sameId, rules.source() != Source.RESTORE)) {
         bytes += unread.add(record) ? record.length() : 0;
         if (bytes >= READ_BYTES) {
@@ -234,9 +235,11 @@ public final class ImportCall {
       return false;
     }
     Job job = view.job();
-    JobState state = rules.stateOf(view);
     List<JobRef> sameId =
-        proposals.withId(id, Stream.concat(matches.of(id).stream(), damaged.stream()).toList());
+        inUse(
+            proposals.withId(
+                id, Stream.concat(matches.of(id).stream(), damaged.stream()).toList()));
+    JobState state = rules.stateOf(view, sameId);
     JobRef mended =
         sameId.stream()
             .filter(record -> store.isDamaged(record) && ImportRules.mends(job, state, record))
@@ -254,5 +257,14 @@ public final class ImportCall {
       rules.mend(mended, job, sameId);
     }
     return true;
+  }
+
+  /** A later payload that stays only for a backup is no twin, and needs no mending. */
+  private static List<JobRef> inUse(List<JobRef> sameId) {
+    Set<Long> named =
+        sameId.stream().map(JobRef::version).filter(Objects::nonNull).collect(Collectors.toSet());
+    return sameId.stream()
+        .filter(record -> !record.isLaterPayload() || named.contains(record.sequence()))
+        .toList();
   }
 }

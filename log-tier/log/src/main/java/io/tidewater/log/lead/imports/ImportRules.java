@@ -50,16 +50,21 @@ public record ImportRules(
     SALVAGE
   }
 
-  /** The state in which the record arrives. A merged letter makes no enqueue a duplicate. */
-  JobState stateOf(JobView view) {
+  /**
+   * The state in which the record arrives. A merged letter makes no enqueue a duplicate. Its mark
+   * also keeps a bulk redrive from running it beside its ID's remembered completion.
+   */
+  JobState stateOf(JobView view, List<JobRef> sameId) {
     long now = clock.wallMillis();
     if (source != Source.MERGE) {
       return JobViews.imported(view, now);
     }
     JobState state = JobViews.imported(JobViews.inDoubt(view, now), now);
+    boolean mayHaveCompleted = sameId.stream().anyMatch(job -> job.remembersCompletionAt(now));
     return state instanceof Dead letter
             && letter.cause() != Cause.SALVAGED
-            && letter.sequel() == null
+            && (letter.sequel() == null
+                || (letter.sequel() == Sequel.ANOTHER_JOB && mayHaveCompleted))
         ? letter.followedBy(Sequel.ID_FREED)
         : state;
   }

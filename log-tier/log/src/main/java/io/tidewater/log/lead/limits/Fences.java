@@ -8,6 +8,7 @@ import io.tidewater.platform.Network;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.Hashes;
+import io.tidewater.protocol.SlowStart;
 import io.tidewater.protocol.message.IssuerSearch;
 import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.LimitMessage.HorizonGranted;
@@ -96,6 +97,11 @@ public final class Fences {
 
   Fence entering(String queue, Epoch epoch) {
     return orFirst(queue, epoch).in(epoch, clock.wallMillis());
+  }
+
+  /** Logs starts that another cluster allowed. An issuer finds them as it does its own. */
+  public void inherit(String queue, List<SlowStart> starts) {
+    proposals.setFence(orFirst(queue, Epoch.NONE).adding(starts));
   }
 
   void put(Fence fence) {

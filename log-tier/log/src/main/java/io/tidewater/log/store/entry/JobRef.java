@@ -2,6 +2,7 @@ package io.tidewater.log.store.entry;
 
 import io.tidewater.log.life.JobState;
 import io.tidewater.log.life.JobState.LaterPayload;
+import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.StandIn;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.Lease;
@@ -119,6 +120,13 @@ public record JobRef(
     return is(Status.Kind.REMEMBERED) && state() instanceof StandIn;
   }
 
+  /** Whether it holds the ID of a job that has completed, or may have. */
+  public boolean remembersCompletionAt(long nowMillis) {
+    return state() instanceof Remembered(long untilMillis, Remembered.After after)
+        && after != Remembered.After.DELETION
+        && untilMillis > nowMillis;
+  }
+
   public boolean isLaterPayload() {
     return is(Status.Kind.REMEMBERED) && state() instanceof LaterPayload;
   }
@@ -148,6 +156,30 @@ public record JobRef(
 
   public boolean isEnding() {
     return is(Status.Kind.ENDING);
+  }
+
+  /** See {@link Status#isOnlyForBackups}. */
+  public boolean isOnlyForBackups() {
+    return status != null && status.isOnlyForBackups();
+  }
+
+  /** As it was at a cut whose hold covers it, or that of its job. */
+  public JobRef asAt(long cut) {
+    ForBackups kept = status == null ? null : status.forBackups();
+    ForBackups.AtCut earlier = kept == null ? null : kept.at(cut);
+    return earlier == null
+        ? this
+        : new JobRef(
+            sequence,
+            hash,
+            name,
+            length,
+            enqueuedAtMillis,
+            earlier.status(),
+            file,
+            offset,
+            tenantIfAny,
+            keyed);
   }
 
   private boolean is(Status.Kind kind) {

@@ -10,7 +10,6 @@ import io.tidewater.protocol.batch.PartId;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +36,7 @@ public sealed interface Note
         Note.TurnsShared,
         Note.Imported,
         Note.Used,
+        Note.BackupHold,
         Note.EndsHeld,
         Note.EndsOwed,
         Note.FollowedUp,
@@ -78,8 +78,28 @@ public sealed interface Note
   record Used(String queue, long atMillis) implements Note {}
 
   /**
-   * A backup is being taken, for which the ends of the parts below this number stay. A time of 0
-   * withdraws it.
+   * A backup has yet to read the records from one number to below another, as they were at its cut.
+   * An end of 0 withdraws it. From cluster format 8.
+   */
+  @Tag(7206)
+  record BackupHold(long cut, long fromSequence, long belowSequence, long untilMillis)
+      implements Note {
+    public static BackupHold none(long cut) {
+      return new BackupHold(cut, 0, 0, 0);
+    }
+
+    public boolean exists() {
+      return belowSequence > 0;
+    }
+
+    public boolean covers(long sequence) {
+      return sequence >= fromSequence && sequence < belowSequence;
+    }
+  }
+
+  /**
+   * Release 0.5.0 is taking a backup, for which the ends of the parts below this number stay. A
+   * time of 0 withdraws it.
    */
   @Tag(5604)
   record EndsHeld(long backup, long belowSequence, long untilMillis) implements Note {
@@ -96,8 +116,7 @@ public sealed interface Note
       /** The parts' own names are gone, and a debt needs none. */
       public List<Job> asJobs() {
         return LongStream.of(parts)
-            .mapToObj(number -> PartId.of(batch.toString(), (int) number))
-            .map(id -> new Job(id, batch.queue(), "part", 0, 0, Map.of(), new byte[0]))
+            .mapToObj(number -> PartId.bareJobOf(batch, (int) number))
             .toList();
       }
     }

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param atMillis when it is due (or first was, if it is back in its place), its lease is over, it
  *     died, or its ID is forgotten
+ * @param forBackups from cluster format 8
  */
 public record Status(
     Kind kind,
@@ -60,7 +61,8 @@ public record Status(
     @Extension(1301) @Nullable Sequel sequel,
     @Extension(4203) @Nullable Renewals renewals,
     @Extension(5616) @Nullable Edits edits,
-    @Extension(5617) @Nullable BatchFacts batchFacts) {
+    @Extension(5617) @Nullable BatchFacts batchFacts,
+    @Extension(7201) @Nullable ForBackups forBackups) {
   /**
    * {@code REMEMBERED} is a stand-in or a later payload, and {@code ENDING} may be {@link Owing}. A
    * job that is {@code BLOCKED_AGAIN} is {@linkplain Blocked#isOvertaken overtaken}.
@@ -111,6 +113,7 @@ public record Status(
           0,
           NO_RUN,
           "",
+          null,
           null,
           null,
           null,
@@ -179,6 +182,7 @@ public record Status(
             ? leased.renewals()
             : null,
         payload.edits(),
+        null,
         null);
   }
 
@@ -215,6 +219,7 @@ public record Status(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -238,6 +243,7 @@ public record Status(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -245,7 +251,7 @@ public record Status(
       Kind kind, int attempts, long at, String error, @Nullable Long clock, @Nullable Cause cause) {
     return new Status(
         kind, attempts, at, NO_LEASE, error, null, null, null, clock, null, null, cause, null, null,
-        null, null, null, null, null);
+        null, null, null, null, null, null);
   }
 
   /** That of a new job which is due after it was enqueued. Any other starts with none. */
@@ -283,7 +289,8 @@ public record Status(
             sequel,
             renewals,
             edits,
-            batchFacts);
+            batchFacts,
+            forBackups);
   }
 
   public BatchFacts facts() {
@@ -312,7 +319,37 @@ public record Status(
             sequel,
             renewals,
             edits,
-            facts.equals(BatchFacts.NONE) ? null : facts);
+            facts.equals(BatchFacts.NONE) ? null : facts,
+            forBackups);
+  }
+
+  public Status keeping(@Nullable ForBackups kept) {
+    return new Status(
+        kind,
+        attempts,
+        atMillis,
+        leaseId,
+        error,
+        sharedLosses,
+        expiresInMillis,
+        version,
+        fellDueAtMillis,
+        heldUntilMillis,
+        leaseMillis,
+        cause,
+        after,
+        leaseOfDead,
+        place,
+        sequel,
+        renewals,
+        edits,
+        batchFacts,
+        kept);
+  }
+
+  /** Whether the record has been removed for all but the backups that have yet to read it. */
+  public boolean isOnlyForBackups() {
+    return forBackups != null && forBackups.isRemoved();
   }
 
   /** Whether a part's batch has yet to confirm its end. */
@@ -491,6 +528,7 @@ public record Status(
   public boolean hasOwnDeadline() {
     return mayRunOn()
         || owes()
+        || isOnlyForBackups()
         || kind == Kind.AWAITING
         || (kind == Kind.WAITING && place != null && !isBackInPlace())
         || ((kind == Kind.WAITING || isBlocked()) && attempts == 0 && expiresInMillis != null);
@@ -521,12 +559,13 @@ public record Status(
     return kind == Kind.REMEMBERED ? fellDueAtMillis : null;
   }
 
-  /** What it has besides a fixed size: its error in UTF-8, and its batch's bitmaps. */
+  /** What it has besides a fixed size: its error in UTF-8, its bitmaps and what backups need. */
   public static int errorBytesOf(@Nullable Status status) {
     return status == null
         ? 0
         : ByteBufUtil.utf8Bytes(status.error)
-            + (status.batchFacts == null ? 0 : status.batchFacts.bytes());
+            + (status.batchFacts == null ? 0 : status.batchFacts.bytes())
+            + (status.forBackups == null ? 0 : status.forBackups.bytes());
   }
 
   public int errorChars() {

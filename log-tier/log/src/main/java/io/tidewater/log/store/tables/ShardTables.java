@@ -11,6 +11,7 @@ import io.tidewater.log.store.entry.Fence;
 import io.tidewater.log.store.entry.FenceTable;
 import io.tidewater.log.store.entry.Mirrored;
 import io.tidewater.log.store.entry.Note;
+import io.tidewater.log.store.entry.Note.BackupHold;
 import io.tidewater.log.store.entry.Note.EndsHeld;
 import io.tidewater.log.store.entry.Note.EndsOwed;
 import io.tidewater.log.store.entry.Note.Imported;
@@ -73,6 +74,8 @@ public final class ShardTables {
       new KeyedTable<>(Allowance::queue, Allowance::isNone, Allowance::none);
   private final KeyedTable<String, Used> uses =
       new KeyedTable<>(Used::queue, row -> row.atMillis() == 0, queue -> new Used(queue, 0));
+  private final KeyedTable<Long, BackupHold> backupHolds =
+      new KeyedTable<>(BackupHold::cut, row -> !row.exists(), BackupHold::none);
   private final KeyedTable<Long, EndsHeld> endsHeld =
       new KeyedTable<>(EndsHeld::backup, row -> row.untilMillis() == 0, EndsHeld::none);
   private final KeyedTable<Long, EndsOwed> endsOwed =
@@ -115,6 +118,7 @@ public final class ShardTables {
             new Listed<>(Note.Reach.class, reaches, COPY),
             new Listed<>(Allowance.class, allowances, STAY),
             new Listed<>(Used.class, uses, COPY),
+            new Listed<>(BackupHold.class, backupHolds, COPY),
             new Listed<>(EndsHeld.class, endsHeld, COPY),
             new Listed<>(EndsOwed.class, endsOwed, STAY),
             new Listed<>(Note.FollowedUp.class, followUps, COPY),
@@ -276,6 +280,19 @@ public final class ShardTables {
 
   public List<EndsOwed> endsOwed() {
     return endsOwed.rows();
+  }
+
+  public boolean hasBackupHolds() {
+    return !backupHolds.isEmpty();
+  }
+
+  public List<BackupHold> backupHolds() {
+    return backupHolds.rows();
+  }
+
+  /** One that does not {@linkplain BackupHold#exists exist} if there is none. */
+  public BackupHold backupHold(long cut) {
+    return backupHolds.get(cut);
   }
 
   public boolean holdsEnds() {

@@ -17,6 +17,7 @@ import io.tidewater.log.life.Past;
 import io.tidewater.log.life.Payload;
 import io.tidewater.log.life.Renewals;
 import io.tidewater.log.store.entry.Changes;
+import io.tidewater.log.store.entry.ForBackups;
 import io.tidewater.log.store.entry.JobViews;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.entry.Status;
@@ -140,7 +141,8 @@ class KindsOfStateTest {
     for (JobState state : states()) {
       Status before =
           Status.of(state)
-              .with(state instanceof Dead ? BatchFacts.NONE.owing(PartEnd.DEAD) : BatchFacts.NONE);
+              .with(state instanceof Dead ? BatchFacts.NONE.owing(PartEnd.DEAD) : BatchFacts.NONE)
+              .keeping(new ForBackups(List.of(ForBackups.AtCut.of(1, null)), List.of(), false));
       JobView view = JobViews.exported(new JobKey(1, 1), JOB, before);
       Status after = Status.of(JobViews.imported(view, NOW));
       compare(before, after.with(Objects.requireNonNullElse(view.facts(), BatchFacts.NONE)), kept);

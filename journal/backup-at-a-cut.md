@@ -1,0 +1,37 @@
+# A backup is the records as they were at one cut
+
+**The problem.** A backup read each record as it stood when the reading got there. Over three releases it had grown rules to mend the result: a second pass over order keys, further readings for redriven jobs and ticks, kept steps, and a choice among late follow-ups. An independent, model-run test found [seven more ways](bugs/backup-is-not-of-one-moment.md) in which those rules met and went wrong.
+
+[The internals](../docs/internals/backup.md) describe what was built. The options that were not built were judged by reading, and have no numbers.
+
+## The cut
+
+| Option | Verdict |
+|---|---|
+| A mark in each shard, with no waiting | A handler could save a child on a shard that has marked, and complete on one that has not. The parent's remembered ID would then hide the lost child |
+| Hold back each kind of reply and message after the mark | The first design. Every way out of a shard must be found, now and later: replies, the relay, words to batches, quotas |
+| **Send no later entry to the followers** | Chosen. All of those ways already wait for a commit, so it is one condition in `Proposals.flush` |
+| Have the control leader make the cut | It would keep a far program's round trip out of the pause. But it needs messages between nodes, and its own failover. `Cuts` does not care who calls it, so a standby can do that |
+
+The answer to a mark waits for no commit. The answer to the resumption does, which proves the same thing afterwards and keeps a disk's sync out of the pause. A split need not void a cut, as its handover is an entry like any other.
+
+## The hold
+
+| Option | Verdict |
+|---|---|
+| Pin one replica's files and index | No failover or split would leave the pin, so a long backup might never end |
+| Copy a record at its first change | A completion would have to read its payload first |
+| **Keep the earlier status in the new one** | Chosen. Checkpoints, catch-ups and splits carry it without knowing of it |
+| One hold for a shard | The first design. A backup would wait 45 s behind a killed one, and two could each hold some shards. A list in the status cost little more |
+| Drop the hold when the disk is full | The first design too, and not built. A hold keeps no record that the shard did not have at the cut, and a full cluster is one that most needs its backup to end |
+
+## Wrong guesses
+
+- A renewal was at first kept only in the leader's memory, and a new leader gave each hold its whole time again. A test with two changes of leader then freed its room after 55 s and not 45. The end is now logged.
+- Those changes of leader were themselves the hold's doing. A purge of 2,000 cold jobs had become 2,000 statuses, more than that test's 200 KB of memory. Bulk steps now wait for checkpoints during a backup, as expiry does.
+- Each step of the reading was to free what the last had read. A caller that repeats a step of several requests would then fail, so the renewal says how far it has got.
+- The cut took its shards from the program's map. Just after a founding that had none, which two tests showed. It now covers every hash whatever the map says.
+
+## What is left
+
+A job whose later payload was replaced during a backup keeps the old one until it next changes. Shards keep the old mending for release 0.5.0's program at format 7, which the next release can delete.
