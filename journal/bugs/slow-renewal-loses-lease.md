@@ -8,6 +8,8 @@
 
 **Fix.** A lease does not run out while its worker awaits a renewal's answer, and has at least half of the renewed length left when that comes. Counting every renewal from its answer would have done too, but makes each lease outlast its record.
 
+**A first try** kept the lease only until its own shard's verdict. The script then failed in five runs of seven: one answer covers leases of several shards, and in the traced run it left 1.2 s after that verdict.
+
 **Cost.** The job of a worker that dies with a renewal open runs again later, by up to that commit and half a lease.
 
 **Test.** `SlowRenewalTest`.

@@ -304,8 +304,7 @@ public final class Leases {
    * half of the length while it waits for the answer, and from then. False if it awaits none.
    */
   private boolean leaveTimeToRenew(Lease lease, long now) {
-    PendingReport renewal = lease.unsettledRenewal();
-    long millis = renewal == null ? 0 : renewal.awaitedRenewalMillis();
+    long millis = lease.running() ? lease.openRenewalMillis() : 0;
     long deadline = now + millis * Nanos.MILLI / 2;
     if (millis > 0 && deadline > lease.deadline()) {
       endAt(lease, deadline);
@@ -397,7 +396,20 @@ public final class Leases {
       answer.set(index, repeatable ? Status.ELSEWHERE : Status.UNKNOWN);
     } else {
       report.await(answer, index);
+      if (outcome.action() == Action.EXTEND && report.lease().isRenewed()) {
+        keepUntilAnswered(report.lease(), outcome, answer, now);
+      }
     }
+  }
+
+  /** The answer may also wait for other leases' shards. */
+  private void keepUntilAnswered(Lease lease, Outcome renewal, Answer answer, long now) {
+    long askedAtNanos = clock.monotonicNanos();
+    lease.openRenewal(lease.millisAskedBy(renewal));
+    answer.afterReply(() -> {
+      leaveTimeToRenew(lease, now + clock.monotonicNanos() - askedAtNanos);
+      lease.closeRenewal();
+    });
   }
 
   /** Takes an outcome that came by way of its shard, and gives a {@link RelayMessage.Ruling}. */
@@ -481,9 +493,6 @@ public final class Leases {
       // The job starts when its worker hears, and that reply may still wait for another shard.
       report.afterAnswer(() -> lease.useStartClaim(now));
     }
-    if (!ends && verdict.status() == Status.OK) {
-      leaveTimeToRenew(lease, now);
-    }
     close(report, verdict.status() == Status.OK ? Status.OK : refused);
     if (ends) {
       if (verdict.status() == Status.OK) {
@@ -566,7 +575,6 @@ public final class Leases {
         lease.setMayHaveStarted(!lease.awaitsStart());
       }
       PendingReport report = extend(lease, now + lease.millisAskedBy(outcome) * Nanos.MILLI);
-      report.renewFor(lease.millisAskedBy(outcome));
       return repeat ? payForRepeat(report) : report;
     }
     // The shard decides whether to keep the result and the run, and may have a newer policy.

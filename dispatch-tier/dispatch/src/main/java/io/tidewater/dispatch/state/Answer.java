@@ -39,7 +39,7 @@ public final class Answer {
   }
 
   /** For an answer that has yet to leave. */
-  void afterReply(Runnable action) {
+  public void afterReply(Runnable action) {
     afterReply = afterReply.isEmpty() ? new ArrayList<>() : afterReply;
     afterReply.add(action);
   }

@@ -50,6 +50,11 @@ public final class Lease extends HeldJob {
 
   private boolean renewed;
 
+  /** Its worker's renewals whose answers have yet to leave, and the length of the latest. */
+  private int openRenewals;
+
+  private long renewalMillis;
+
   /** Its job went out with no expiry, so its worker will send no renewal to show that it began. */
   private boolean presumedBegun;
 
@@ -281,6 +286,20 @@ public final class Lease extends HeldJob {
   /** Notes its worker's extension. A limited job starts only once the first is recorded. */
   public void markRenewed() {
     renewed |= token.epoch() == null || recorded;
+  }
+
+  public void openRenewal(long millis) {
+    openRenewals++;
+    renewalMillis = millis;
+  }
+
+  public void closeRenewal() {
+    openRenewals--;
+  }
+
+  /** The length of a renewal whose worker waits for the answer, and so cannot renew again; or 0. */
+  public long openRenewalMillis() {
+    return openRenewals > 0 ? renewalMillis : 0;
   }
 
   public @Nullable PendingReport unsettledRenewal() {

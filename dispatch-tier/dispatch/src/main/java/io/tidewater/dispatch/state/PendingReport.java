@@ -26,7 +26,6 @@ public final class PendingReport {
 
   private @Nullable LastRun run;
   private @Nullable Long endsAtMillis;
-  private long renewalMillis;
   private int timesSent;
   private long firstSentAt;
   private boolean standsInForSent;
@@ -117,16 +116,6 @@ public final class PendingReport {
     }
   }
 
-  /** It records a worker's renewal for so long. */
-  public void renewFor(long millis) {
-    renewalMillis = millis;
-  }
-
-  /** The length of a renewal whose worker waits for the answer, and so cannot renew again; or 0. */
-  public long awaitedRenewalMillis() {
-    return isAwaited() ? renewalMillis : 0;
-  }
-
   public void hold(int moreBytes) {
     extraBytes += moreBytes;
   }
@@ -147,7 +136,6 @@ public final class PendingReport {
   /** Takes over its waiters and its memory. */
   public void standInFor(PendingReport earlier) {
     extraBytes = earlier.extraBytes;
-    renewalMillis = earlier.renewalMillis;
     standsInForSent = earlier.standsInForSent || earlier.timesSent > 0;
     answerFor(earlier);
   }
