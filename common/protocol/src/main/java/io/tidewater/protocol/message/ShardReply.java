@@ -111,7 +111,14 @@ public sealed interface ShardReply extends Reply {
 
   /**
    * Jobs' records as they are stored, and what comes with them, in a form that only shards read.
+   *
+   * @param timeMillis the primary's cluster time, which a standby keeps to
    */
   @Tag(6202)
-  record Pulled(long requestId, List<byte[]> records, byte[] page) implements ShardReply {}
+  record Pulled(
+      long requestId,
+      List<byte[]> records,
+      byte[] page,
+      @Extension(value = 7002, advisory = true) @Nullable Long timeMillis)
+      implements ShardReply {}
 }

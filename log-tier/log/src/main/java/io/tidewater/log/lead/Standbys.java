@@ -166,7 +166,8 @@ final class Standbys {
         ask.savedIndex(),
         Math.clamp(
             ask.recordBytes(), 1, Ask.recordBytesMax(store, policies.get().topology().map())),
-        Math.clamp(ask.deltaBytes(), 256, DELTA_BYTES_MAX));
+        Math.clamp(ask.deltaBytes(), 256, DELTA_BYTES_MAX),
+        ask.savedAtMillis());
   }
 
   private void follow(long standby, long savedIndex) {
@@ -202,8 +203,8 @@ final class Standbys {
             (records, page) -> {
               measure(records);
               // A later leader must know of the snapshot.
-              proposals.afterCommit(
-                  () -> call.reply(new ShardReply.Pulled(call.id(), records, page)));
+              proposals.afterCommit(() ->
+                  call.reply(new ShardReply.Pulled(call.id(), records, page, clock.wallMillis())));
             },
             call::redirect);
   }

@@ -3,6 +3,8 @@ package io.tidewater.log.mirror;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a standby's shard wants of the primary's.
@@ -11,8 +13,15 @@ import io.tidewater.protocol.wire.Codec;
  * @param savedIndex that of the latest snapshot in its log
  * @param recordBytes how much it takes in new records
  * @param deltaBytes and in a {@link Delta}
+ * @param savedAtMillis the time of that snapshot
  */
-public record Ask(Cursor cursor, long lastHash, long savedIndex, int recordBytes, int deltaBytes) {
+public record Ask(
+    Cursor cursor,
+    long lastHash,
+    long savedIndex,
+    int recordBytes,
+    int deltaBytes,
+    @Extension(value = 7003, advisory = true) @Nullable Long savedAtMillis) {
   public static final Codec<Ask> CODEC = Codec.of(Ask.class);
 
   /** With records of finished jobs and a delta, it fits a frame. */

@@ -94,7 +94,8 @@ public final class PageReader {
             ask.lastHash(),
             0,
             ask.recordBytes(),
-            ask.deltaBytes());
+            ask.deltaBytes(),
+            null);
   }
 
   /** Gives the new records, and the rest as bytes. It gives up if the shard's range changes. */
@@ -251,8 +252,9 @@ public final class PageReader {
 
     private Delta.Tables tables() {
       Changes.Ticked ticked = range().ticked();
-      return new Delta.Tables(
-          store.notes().rowsForStandby(), ticked == null ? Map.of() : ticked.lastMillis());
+      List<Note> rows = new ArrayList<>(store.notes().rowsForStandby());
+      rows.addAll(store.fences().startsSince(ask.savedAtMillis()));
+      return new Delta.Tables(rows, ticked == null ? Map.of() : ticked.lastMillis());
     }
 
     void load(BiConsumer<List<byte[]>, byte[]> done) {

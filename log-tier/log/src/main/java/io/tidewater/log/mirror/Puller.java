@@ -49,11 +49,12 @@ final class Puller {
     sentAtMillis = clock.monotonicMillis();
     isAsking = true;
     Cursor from = cursor;
-    long askedAtMillis = clock.wallMillis();
     primary.pull(
         of,
         request.apply(from, size),
-        reply -> receive(from, reply, askedAtMillis),
+        // The reply may have set the clock to the primary's, so the time is counted back from it.
+        reply ->
+            receive(from, reply, clock.wallMillis() - (clock.monotonicMillis() - sentAtMillis)),
         reason -> {
           isAsking = false;
           trouble = reason;

@@ -170,7 +170,14 @@ public final class StandbyShard {
     Mirrored state = state();
     long savedIndex =
         Objects.equals(cursor.source(), state.source()) ? state.snapshot().index() : 0;
-    var ask = new Ask(cursor, own.last(), savedIndex, size.recordBytes(), size.deltaBytes());
+    var ask =
+        new Ask(
+            cursor,
+            own.last(),
+            savedIndex,
+            size.recordBytes(),
+            size.deltaBytes(),
+            savedIndex == 0 ? null : state.snapshot().asOfMillis());
     return new ShardRequest.Pull(
         0,
         0,

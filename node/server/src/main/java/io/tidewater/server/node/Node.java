@@ -157,7 +157,7 @@ public final class Node implements Side {
 
   /** Lets the node be part of a standby. It comes before any event. */
   public void mirrorThrough(Primary primary) {
-    log.mirrorThrough(primary);
+    log.mirrorThrough(new TimedPrimary(primary, clock, control::topology));
     control.mirrorThrough(primary);
   }
 

@@ -157,10 +157,7 @@ public final class TwoRegions {
     boolean isPlanned = shape.ending() == Ending.PLANNED;
     Check.PLANNED_PROMOTION_LOSES_NOTHING.require(
         status.lostNothing() == isPlanned, status::toString);
-    long asOfMillis =
-        Objects.requireNonNull(status.asOfMillis())
-            - Host.EPOCH_MILLIS
-            - shape.standbyAheadMillis();
+    long asOfMillis = Objects.requireNonNull(status.asOfMillis()) - Host.EPOCH_MILLIS;
     var audit = new PromotionAudit(ledger, isPlanned ? Ledger.NEVER : asOfMillis);
     audit.checkSettings(standby);
     if (!isPlanned) {

@@ -1,6 +1,7 @@
 package io.tidewater.log.store.entry;
 
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Epoch;
 import io.tidewater.protocol.SlowStart;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ public final class FenceTable implements ShardTable<Fence> {
 
   /** An issuer expects to find a start here for as long as it binds by its own clock. */
   private static final long STARTS_KEPT_MILLIS = 10_000;
+
+  /** Far more than a start's time can lie before its commit. */
+  private static final long LOGGING_MILLIS_MAX = 60_000;
 
   private final Map<String, Fence> fences = new TreeMap<>();
   private final Map<String, Long2ObjectHashMap<SlowStart>> starts = new HashMap<>();
@@ -70,6 +74,25 @@ public final class FenceTable implements ShardTable<Fence> {
     startCount = starts.values().stream().mapToInt(Map::size).sum();
     fences.values().removeIf(any -> any.mayBeForgotten(now) && !starts.containsKey(any.queue()));
     return List.copyOf(fences.values());
+  }
+
+  /**
+   * For a standby, the starts that a snapshot of that time may lack, or with null all. Their fences
+   * say nothing else, as epochs and horizons mean nothing in another cluster.
+   */
+  public List<Fence> startsSince(@Nullable Long snapshotMillis) {
+    // The time may have been set back since that snapshot.
+    long fromMillis =
+        snapshotMillis == null || snapshotMillis > clock.wallMillis() + STARTS_KEPT_MILLIS
+            ? 0
+            : snapshotMillis - LOGGING_MILLIS_MAX;
+    List<Fence> all = new ArrayList<>();
+    starts.forEach((queue, ofQueue) ->
+        ofQueue.values().stream()
+            .filter(start -> start.atMillis() >= fromMillis)
+            .gather(Gatherers.windowFixed(SlowStart.BATCH_MAX))
+            .forEach(batch -> all.add(Fence.first(queue, Epoch.NONE, 0).adding(batch))));
+    return all;
   }
 
   /** A queue has a fence for each batch of its starts. */
