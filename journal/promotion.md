@@ -25,10 +25,10 @@ Only the chosen option of each row was built. The others were turned down by rea
 
 ## Beside 0.5.0
 
-Nothing new is stored but two labels of `Mirroring` and one of `Replaced`, which 0.5.0 ignores. The three extensions of heartbeats and pulls are advisory. So all of it works at format 7, and with a primary on 0.5.0.
+Nothing new is stored but two labels of `Mirroring` and one of `Replaced`, which 0.5.0 ignores. The extensions of heartbeats, pulls and pages are advisory. So all of it works at format 7, and with a primary on 0.5.0.
 
 - The command of 0.5.0 forces by default. Its edit lacks the attempt's number, so an upgraded standby refuses it.
-- A shard that a node of 0.5.0 leads reports nothing, so an unforced promotion waits, with the primary open.
+- A shard that a node of 0.5.0 leads reports nothing, so it does not split, and an unforced promotion waits with the primary open.
 - A control leader on 0.5.0 writes `PROMOTED` early, as it did. Upgraded shards then still wait for their last snapshots.
 
 ## Wrong guesses

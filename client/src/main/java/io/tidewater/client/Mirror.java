@@ -63,8 +63,11 @@ public final class Mirror {
     if (closure != null && closure != Closure.STANDBY) {
       throw refusal(closure.reason());
     }
-    if (Mirroring.of(map) == null) {
+    Mirroring before = Mirroring.of(map);
+    if (before == null) {
       checkEmpty();
+    } else if (before.follows()) {
+      return readdress(before.servers(), primary, patience);
     }
     edit(now -> withPrimary(now, primary));
     try {
@@ -85,6 +88,18 @@ public final class Mirror {
     }
   }
 
+  private MirrorStatus readdress(List<String> old, List<String> primary, Duration patience)
+      throws InterruptedException {
+    edit(now -> withPrimary(now, primary));
+    MirrorStatus status = await(now -> !present().trouble().equals(Mirroring.UNTRIED), patience);
+    String trouble = present().trouble();
+    if (trouble.startsWith(Mirroring.UNREACHABLE)) {
+      edit(now -> withPrimary(now, old));
+      throw refusal(trouble + "; the standby keeps its earlier addresses");
+    }
+    return status().orElse(status);
+  }
+
   private static Mirroring withPrimary(@Nullable Mirroring now, List<String> primary) {
     if (now != null && now.stage() == Stage.PROMOTED) {
       throw refusal(
@@ -97,6 +112,9 @@ public final class Mirror {
     ClusterStats stats = admin.stats(false);
     if (stats.unfinished() + stats.dead() > 0) {
       throw refusal("the cluster has jobs; only an empty one can become a standby");
+    }
+    if (stats.finished().records() > 0) {
+      throw refusal("the cluster keeps finished jobs; only an empty one can become a standby");
     }
     if (!stats.shardsMissing().isEmpty() || stats.countsLag() != null) {
       throw refusal("the cluster is not known to be empty, as some shard cannot be counted now");

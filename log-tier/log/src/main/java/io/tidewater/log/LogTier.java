@@ -43,7 +43,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.mirror.CopyProgress;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import io.tidewater.protocol.mirror.Primary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -249,11 +249,14 @@ public final class LogTier implements Component {
     return replica == null ? null : replica.copyProgress();
   }
 
-  public OlderStandby olderStandbyOf(int shard) {
+  public KnownStandby knownStandbyOf(int shard) {
     Replica replica = replicas.get(shard);
-    return replica == null || policies.topology().map().hasFormat(ClusterMap.FORMAT_MAX)
-        ? OlderStandby.NONE
-        : replica.olderStandby();
+    KnownStandby known = replica == null ? KnownStandby.NONE : replica.knownStandby();
+    // Only a format that has yet to rise waits for the answer.
+    return known == KnownStandby.UNKNOWN
+            && policies.topology().map().hasFormat(ClusterMap.FORMAT_MAX)
+        ? KnownStandby.NONE
+        : known;
   }
 
   /** The children that will never get a range, by the word of their leader or their parent's. */

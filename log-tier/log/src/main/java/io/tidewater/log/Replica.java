@@ -37,8 +37,8 @@ import io.tidewater.protocol.message.LimitMessage;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.mirror.CopyProgress;
+import io.tidewater.protocol.mirror.KnownStandby;
 import io.tidewater.protocol.mirror.Mirroring;
-import io.tidewater.protocol.mirror.OlderStandby;
 import io.tidewater.protocol.mirror.Primary;
 import io.tidewater.protocol.mirror.ShardCopy;
 import java.util.List;
@@ -394,7 +394,12 @@ final class Replica implements StateMachine {
       if (own.isStandby() && standby == null) {
         standby =
             new StandbyShard(
-                own, group, context.primary().get(), platform, context.sizes().entryBytes());
+                own,
+                group,
+                repair.damage(),
+                context.primary().get(),
+                platform,
+                context.sizes().entryBytes());
       }
     }
   }
@@ -421,8 +426,8 @@ final class Replica implements StateMachine {
     return standby == null ? null : standby.progress();
   }
 
-  OlderStandby olderStandby() {
-    return leader == null ? OlderStandby.UNKNOWN : leader.olderStandby();
+  KnownStandby knownStandby() {
+    return leader == null ? KnownStandby.UNKNOWN : leader.knownStandby();
   }
 
   private Set<Integer> nodesWithFiles() {

@@ -53,6 +53,9 @@ final class MirrorCommands {
     if (status.lostNothing()) {
       return "Promoted, and nothing was lost. The old primary is closed.";
     }
+    if (status.asOfMillis() == null) {
+      return "Promoted without the primary.";
+    }
     String advice =
         status.isPrimaryClosed()
             ? "The old primary is closed. Merge a backup of it to get its last jobs."

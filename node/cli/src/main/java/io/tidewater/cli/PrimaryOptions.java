@@ -10,7 +10,8 @@ final class PrimaryOptions {
   @Option(
       names = "--primary-token-file",
       paramLabel = "FILE",
-      description = "For a standby: has the secret of a token with admin on * at the primary.")
+      description =
+          "For a standby: has the secret of a token with the mirror right at the primary.")
   private @Nullable Path tokenFile;
 
   @Option(

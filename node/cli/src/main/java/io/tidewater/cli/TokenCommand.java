@@ -61,13 +61,22 @@ final class TokenCommand {
               paramLabel = "QUEUE",
               description = "May look up and list jobs, and change nothing.")
           @Nullable List<String> inspect,
+      @Option(
+              names = "--mirror",
+              description = "For a standby: may copy the cluster, and close it for a promotion.")
+          boolean mirrors,
       @Mixin Output output)
       throws IOException {
-    if (produce == null && work == null && admin == null && read == null && inspect == null) {
+    if (produce == null
+        && work == null
+        && admin == null
+        && read == null
+        && inspect == null
+        && !mirrors) {
       throw UserError.misuse(
-          "give the token a right: --produce, --work, --admin, --inspect or --read");
+          "give the token a right: --produce, --work, --admin, --inspect, --read or --mirror");
     }
-    var token =
+    var entry =
         new TokenFile.Entry(
             name,
             TokenFile.newSecret(),
@@ -76,6 +85,7 @@ final class TokenCommand {
             queuesIn(admin),
             queuesIn(read),
             queuesIn(inspect));
+    TokenFile.Entry token = mirrors ? entry.forStandby() : entry;
     TokenFile.edit(
         file,
         target -> {
@@ -208,7 +218,8 @@ final class TokenCommand {
   @Command(name = "list", header = "List the tokens and their rights, without secrets.")
   void list(@Mixin Output output) throws IOException {
     Table table =
-        new Table("NAME", "PRODUCE", "WORK", "ADMIN", "READ", "INSPECT", "OLD SECRET UNTIL");
+        new Table(
+            "NAME", "PRODUCE", "WORK", "ADMIN", "READ", "INSPECT", "MIRROR", "OLD SECRET UNTIL");
     var tokens = TokenFile.read(file).tokens();
     tokens.forEach(t ->
         table.add(
@@ -218,6 +229,7 @@ final class TokenCommand {
             String.join(",", t.admin()),
             String.join(",", t.read()),
             String.join(",", t.inspect()),
+            String.join(",", t.mirror()),
             Optional.ofNullable(t.previousAt(Instant.now()))
                 .map(old -> old.until().toString())
                 .orElse("")));
@@ -231,6 +243,7 @@ final class TokenCommand {
                     .and(Output.strings("admin", token.admin()))
                     .and(Output.strings("read", token.read()))
                     .and(Output.strings("inspect", token.inspect()))
+                    .and(Output.strings("mirror", token.mirror()))
                     .and(json -> json.writeStringProperty("name", token.name()))),
         table.toString());
   }

@@ -95,6 +95,8 @@ final class MirrorCommandTest {
         port = Integer.parseInt(primary.addresses().getFirst().replaceFirst(".*:", ""));
         old.enqueue(JobRequest.of("t", "").id("copied"));
         next.admin().mirror().start(primary.addresses(), PATIENCE);
+        assertThatThrownBy(() -> next.admin().mirror().start(standby.addresses(), PATIENCE))
+            .hasMessageContaining("keeps its earlier addresses");
         awaitCopy(next);
       }
 

@@ -14,7 +14,7 @@ import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.mirror.CopyProgress;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import io.tidewater.protocol.wire.Extension;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
@@ -103,14 +103,14 @@ public sealed interface ControlMessage extends Message {
    * A group that the sender leads. It names no voters while it is changing them.
    *
    * @param copy null unless it is a standby's shard
-   * @param olderStandby null for {@link OlderStandby#NONE}
+   * @param knownStandby null for {@link KnownStandby#NONE}
    */
   record Led(
       int group,
       long term,
       List<Integer> voters,
       @Extension(value = 7102, advisory = true) @Nullable CopyProgress copy,
-      @Extension(value = 7103, advisory = true) @Nullable OlderStandby olderStandby) {}
+      @Extension(value = 7103, advisory = true) @Nullable KnownStandby knownStandby) {}
 
   /**
    * The answer to a heartbeat, or the leader's news.

@@ -6,7 +6,7 @@ import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.FormatWait;
 import io.tidewater.protocol.Policy;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -35,14 +35,15 @@ final class FormatPlan {
       // A release that needs the old format speaks another protocol, so none of its nodes voted.
       draft.setFormatVersion(formatMin);
     }
-    OlderStandby standby = olderStandby(draft, roster, clock.monotonicMillis());
+    KnownStandby standby = knownStandby(draft, roster, clock.monotonicMillis());
+    boolean isOlder = standby == KnownStandby.OLDER_AND_SILENT || standby == KnownStandby.OLDER;
     var wait =
         new FormatWait(
             awaited(draft, roster, clock.monotonicMillis()),
             first(draft, roster::holdsFormat),
-            (standby == OlderStandby.SILENT || standby == OlderStandby.HEARD) ? true : null);
+            isOlder ? true : null);
     if (wait.equals(FormatWait.NONE)
-        && standby == OlderStandby.NONE
+        && standby != KnownStandby.UNKNOWN
         && draft.policy(FormatWait.HOLD).equals(Policy.EMPTY)) {
       draft.setFormatVersion(FORMAT_MAX);
     }
@@ -50,13 +51,13 @@ final class FormatPlan {
   }
 
   /** A standby pulls from every shard, so any one of them knows of it. */
-  static OlderStandby olderStandby(Draft draft, Roster roster, long nowMillis) {
+  static KnownStandby knownStandby(Draft draft, Roster roster, long nowMillis) {
     return draft.base().shards().isEmpty()
-        ? OlderStandby.NONE
+        ? KnownStandby.NONE
         : roster.reportsOfLeaders(draft.base(), nowMillis).values().stream()
-            .map(led -> Objects.requireNonNullElse(led.olderStandby(), OlderStandby.NONE))
+            .map(led -> Objects.requireNonNullElse(led.knownStandby(), KnownStandby.NONE))
             .max(Comparator.naturalOrder())
-            .orElse(OlderStandby.UNKNOWN);
+            .orElse(KnownStandby.UNKNOWN);
   }
 
   static List<Integer> awaited(Draft draft, Roster roster, long nowMillis) {

@@ -1,5 +1,8 @@
 package io.tidewater.control;
 
+import static io.tidewater.protocol.mirror.Mirroring.UNREACHABLE;
+
+import io.tidewater.control.ControlMessage.Led;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.ClusterMap;
@@ -10,11 +13,13 @@ import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
+import io.tidewater.protocol.mirror.KnownStandby;
 import io.tidewater.protocol.mirror.Mirroring;
 import io.tidewater.protocol.mirror.Mirroring.Stage;
 import io.tidewater.protocol.mirror.Primary;
 import io.tidewater.protocol.mirror.Replaced;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,11 +35,11 @@ final class MirrorPlan {
   /** It outlasts a failover of the primary's control group. */
   private static final long SILENCE_MILLIS = 3_000;
 
-  private static final String UNREACHABLE = "the primary cannot be reached: ";
   private static final int POLICY_BYTES_PER_DELTA = 16 << 10;
 
   private final Primary primary;
   private final Operations operations;
+  private final Roster roster;
   private final Promotion promotion;
   private final Clock clock;
   private ClusterMap source = ClusterMap.NONE;
@@ -46,11 +51,13 @@ final class MirrorPlan {
   private long heardAtMillis;
   private long readAtMillis;
   private boolean isReading;
+  private boolean hasRechecked;
   private boolean hasNews;
 
   MirrorPlan(Primary primary, Operations operations, Roster roster, Clock clock) {
     this.primary = primary;
     this.operations = operations;
+    this.roster = roster;
     this.clock = clock;
     promotion = new Promotion(primary, roster, clock);
     readAtMillis = clock.monotonicMillis();
@@ -109,6 +116,14 @@ final class MirrorPlan {
       follow(map, now);
     }
     Mirroring mirroring = seen;
+    if (mirroring != null
+        && mirroring.stage() == Stage.PROMOTED
+        && mirroring.closedInVersion() != 0
+        && !hasRechecked) {
+      // An operator may have given this cluster up while it was away, and opened the old primary.
+      hasRechecked = true;
+      read(mirroring);
+    }
     if (mirroring == null || !(mirroring.follows() || mirroring.stage() == Stage.STARTING)) {
       return;
     }
@@ -125,6 +140,9 @@ final class MirrorPlan {
       source = ClusterMap.NONE;
       failure = "";
       heardAtMillis = now;
+      if (isReading) {
+        primary.abandonCalls();
+      }
     }
     if (latest != null && (seen == null || seen.stage() != latest.stage())) {
       stageSinceMillis = now;
@@ -132,6 +150,7 @@ final class MirrorPlan {
       if (seen != null && seen.stage() == Stage.PROMOTING) {
         // Whether a returning primary is closed must not depend on how soon it returns.
         primary.abandonCalls();
+        hasRechecked = latest.stage() == Stage.PROMOTED;
       }
     }
     seen = latest;
@@ -151,11 +170,21 @@ final class MirrorPlan {
           if (seen != null && seen.servers().equals(mirroring.servers())) {
             receive(map, seen, askedAtMillis);
           }
+          hangUpIfPromoted();
         },
         reason -> {
           isReading = false;
-          failure = reason;
+          if (seen != null && seen.servers().equals(mirroring.servers())) {
+            failure = reason;
+          }
+          hangUpIfPromoted();
         });
+  }
+
+  private void hangUpIfPromoted() {
+    if (seen != null && seen.stage() == Stage.PROMOTED) {
+      primary.abandonCalls();
+    }
   }
 
   private void receive(ClusterMap map, Mirroring mirroring, long askedAtMillis) {
@@ -188,7 +217,8 @@ final class MirrorPlan {
           case STARTING -> start(before, draft, survey);
           case FOLLOWING, PROMOTING ->
               promotion.advance(copy(before, draft, survey), draft.base(), source, isSilent());
-          case UNCHECKED, PROMOTED -> before;
+          case PROMOTED -> Promotion.recheck(before, source);
+          case UNCHECKED -> before;
         };
     if (!after.equals(before)) {
       operations.put(Mirroring.POLICY, after.toPolicy(), draft);
@@ -196,7 +226,11 @@ final class MirrorPlan {
   }
 
   private Mirroring start(Mirroring mirroring, Draft draft, Survey survey) {
-    String objection = objectionToSource(draft.base());
+    KnownStandby own = FormatPlan.knownStandby(draft, roster, clock.monotonicMillis());
+    String objection =
+        (own == KnownStandby.NONE || own == KnownStandby.UNKNOWN)
+            ? objectionToSource(draft.base())
+            : "this cluster has been a primary, and is never a standby; found a new one";
     if (objection != null || !source.coversAllHashes()) {
       return mirroring.withTrouble(Objects.requireNonNullElse(objection, troubleOfLink()));
     }
@@ -278,6 +312,7 @@ final class MirrorPlan {
     }
     Copies copies = new Copies(draft, survey);
     Set<Integer> parents = draft.parents();
+    Map<Integer, Led> leaders = roster.reportsOfLeaders(draft.base(), clock.monotonicMillis());
     boolean hasPlaces = true;
     for (Shard own : draft.base().shards()) {
       List<Shard> children =
@@ -285,7 +320,9 @@ final class MirrorPlan {
               .filter(
                   each -> each.firstHash() > own.firstHash() && each.firstHash() <= own.lastHash())
               .toList();
-      if (!children.isEmpty() && !parents.contains(own.id())) {
+      Led led = leaders.get(own.id());
+      boolean mustSplit = led != null && led.copy() != null && led.copy().mustSplit();
+      if (mustSplit && !children.isEmpty() && !parents.contains(own.id())) {
         hasPlaces &= copies.followSplit(own, children.get(children.size() / 2).firstHash());
       }
     }

@@ -23,7 +23,7 @@ import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.Reply;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -336,12 +336,12 @@ final class Operations {
             "node %d is not known to read format version %d; upgrade or remove it first"
                 .formatted(awaited.getFirst(), wanted));
       }
-      OlderStandby standby = FormatPlan.olderStandby(draft, roster, clock.monotonicMillis());
-      if (standby == OlderStandby.HEARD || standby == OlderStandby.UNKNOWN) {
+      KnownStandby standby = FormatPlan.knownStandby(draft, roster, clock.monotonicMillis());
+      if (standby == KnownStandby.OLDER || standby == KnownStandby.UNKNOWN) {
         return new Refusal.Rejected(
             request.requestId(),
             "node_too_old",
-            standby == OlderStandby.HEARD
+            standby == KnownStandby.OLDER
                 ? "a standby is not known to have format %d; raise its format first"
                     .formatted(wanted)
                 : "no shard has a leader, which would know of a standby with an older format");

@@ -50,6 +50,14 @@ final class Promotion {
     return next.stage() == Stage.PROMOTING && isOverdue ? next.promoted(/* hasAll= */ false) : next;
   }
 
+  /** A promotion that has ended stops saying that it lost nothing, once the primary is open. */
+  static Mirroring recheck(Mirroring promoted, ClusterMap source) {
+    long closedIn = promoted.closedInVersion();
+    return closedIn != 0 && source.version() >= closedIn && !Replaced.isClosed(source)
+        ? promoted.overtaken()
+        : promoted;
+  }
+
   /**
    * Whether this standby has closed the primary. A deposed leader must leave a later promotion's
    * closing alone.

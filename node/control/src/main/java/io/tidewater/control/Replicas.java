@@ -9,7 +9,7 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Topology;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -218,14 +218,14 @@ final class Replicas {
       if (group.leader() == platform.self()) {
         // A move may be undone, and then the old voters must not pass for the final ones.
         List<Integer> voters = group.isRegrouping() ? List.of() : List.copyOf(group.voters());
-        OlderStandby older = tiers.olderStandbyOf(id);
+        KnownStandby standby = tiers.knownStandbyOf(id);
         led.add(
             new ControlMessage.Led(
                 id,
                 group.term(),
                 voters,
                 tiers.copyProgressOf(id),
-                older == OlderStandby.NONE ? null : older));
+                standby == KnownStandby.NONE ? null : standby));
       }
     });
     return led;

@@ -10,7 +10,7 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.mirror.CopyProgress;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,8 +54,8 @@ public interface Tiers {
   }
 
   /** For a shard that this node leads. */
-  default OlderStandby olderStandbyOf(int shard) {
-    return OlderStandby.NONE;
+  default KnownStandby knownStandbyOf(int shard) {
+    return KnownStandby.NONE;
   }
 
   /** What each queue asks of this node's dispatcher. */

@@ -11,5 +11,7 @@ public enum Right {
   /** Read statistics, metrics and policies, as the other rights also may, and nothing more. */
   READ,
   /** Look up and list jobs, dead letters and workers, and change nothing. */
-  INSPECT
+  INSPECT,
+  /** On every queue: copy the cluster as its standby, and close it for a promotion. */
+  MIRROR
 }

@@ -6,6 +6,7 @@ import io.tidewater.protocol.NodeStats;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +61,8 @@ public record MirrorStatus(
     }
     List<String> troubles = new ArrayList<>(List.of(mirroring.trouble()));
     Map<Integer, ShardCopy> byShard = new HashMap<>();
+    // A promoted cluster's shard that has started again empty is no copy, and needs no opening.
+    Set<Integer> ownShards = new HashSet<>();
     for (NodeStats node : stats.nodes()) {
       for (NodeStats.Replica replica : node.replicas()) {
         ShardCopy copy = replica.mirror();
@@ -68,16 +71,22 @@ public record MirrorStatus(
           byShard.merge(replica.shard(), copy, (a, b) -> BY_PROGRESS.compare(a, b) < 0 ? b : a);
           troubles.add(
               copy.trouble().isEmpty() ? "" : "shard " + replica.shard() + ": " + copy.trouble());
+        } else if (replica.leading() && mirroring.stage() == Mirroring.Stage.PROMOTED) {
+          ownShards.add(replica.shard());
         }
       }
     }
     List<ShardCopy> copies =
         map.coversAllHashes()
-            ? map.shards().stream().map(shard -> byShard.getOrDefault(shard.id(), NO_COPY)).toList()
+            ? map.shards().stream()
+                .filter(shard -> !ownShards.contains(shard.id()))
+                .map(shard -> byShard.getOrDefault(shard.id(), NO_COPY))
+                .toList()
             : List.of(NO_COPY);
     long asOf = copies.stream().mapToLong(ShardCopy::asOfMillis).min().orElse(0);
     State state = stateOf(mirroring, copies);
-    Long lag = asOf == 0 ? null : lagOf(copies, mirroring, state, stats.timeMillis(), asOf);
+    boolean hasLag = asOf != 0 || (copies.isEmpty() && mirroring.needsLast());
+    Long lag = hasLag ? lagOf(copies, mirroring, state, stats.timeMillis(), asOf) : null;
     if (state != State.STARTING && state != State.PROMOTED) {
       troubles.addAll(leaderless(stats, map));
       troubles.add(lag != null && lag > LAG_MILLIS_MAX ? FAR_BEHIND : "");

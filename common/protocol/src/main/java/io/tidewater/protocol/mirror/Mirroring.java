@@ -39,6 +39,12 @@ public record Mirroring(
     String trouble) {
   public static final TypeName POLICY = new TypeName(PolicyChange.RESTORE_QUEUE, "mirror");
 
+  /** How the trouble begins while the primary's map cannot be read. */
+  public static final String UNREACHABLE = "the primary cannot be reached: ";
+
+  /** The trouble from when it is given other servers until control has asked them. */
+  public static final String UNTRIED = "the primary's new addresses have yet to be tried";
+
   /** The trouble from when a promotion is given up until the primary is seen to be open. */
   public static final String REOPENING =
       "a promotion was given up, and the primary may be closed until this standby reaches it";
@@ -144,8 +150,14 @@ public record Mirroring(
     return with("stage", Stage.PROMOTED).with("needsLast", hasAll).withTrouble("");
   }
 
+  /** The primary was opened after the promotion had ended, and may have later work. */
+  public Mirroring overtaken() {
+    return with("needsLast", false).closedIn(0);
+  }
+
   public Mirroring withServers(List<String> others) {
-    return with("servers", others);
+    boolean isNews = follows() && !others.equals(servers);
+    return with("servers", others).withTrouble(isNews ? UNTRIED : trouble);
   }
 
   public Mirroring withSettingsOf(long version) {

@@ -82,7 +82,7 @@ import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.RelayMessage;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -771,8 +771,8 @@ public final class ShardLeader implements Issuer.Host {
     proposals.afterCommit(action);
   }
 
-  public OlderStandby olderStandby() {
-    return standbys.olderStandby();
+  public KnownStandby knownStandby() {
+    return standbys.knownStandby();
   }
 
   /** No peer can mend what is damaged here, so requests must not wait for that. */

@@ -11,13 +11,15 @@ import io.tidewater.log.store.entry.Note.Standby;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Hashes;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.message.Refusal;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import io.tidewater.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -145,18 +147,18 @@ final class Standbys {
       return "the primary has format %d, and the standby %d; upgrade the standby"
           .formatted(format, request.standbyFormat());
     }
-    if (hashRange.served().first() != request.firstHash()
-        || hashRange.served().last() != ask.lastHash()) {
-      return "it is to split as the primary's shard has";
-    }
     boolean hasForked =
         copied != null
             && (!Objects.equals(copied.seal(), own.seal())
                 || own.epoch() != (copied.shard() == own.shard() ? copied.epoch() : 0));
-    return hasForked || ask.cursor().haveBelow() > proposals.nextSequence()
-        ? "one of the two clusters has accepted a loss on this shard, and the standby may have"
-            + " jobs that the primary has lost; found a new standby"
-        : null;
+    if (hasForked || ask.cursor().haveBelow() > proposals.nextSequence()) {
+      return "one of the two clusters has accepted a loss on this shard, and the standby may have"
+          + " jobs that the primary has lost; found a new standby";
+    }
+    // This comes last, as the standby splits on this word, and a child hides its parent's losses.
+    return hashRange.served().equals(new Hashes(request.firstHash(), ask.lastHash()))
+        ? null
+        : Ask.MUST_SPLIT;
   }
 
   private Ask bounded(Ask ask) {
@@ -167,7 +169,10 @@ final class Standbys {
         Math.clamp(
             ask.recordBytes(), 1, Ask.recordBytesMax(store, policies.get().topology().map())),
         Math.clamp(ask.deltaBytes(), 256, DELTA_BYTES_MAX),
-        ask.savedAtMillis());
+        ask.savedAtMillis(),
+        ask.damaged() == null
+            ? null
+            : Arrays.stream(ask.damaged()).limit(Ask.DAMAGED_MAX).toArray());
   }
 
   private void follow(long standby, long savedIndex) {
@@ -249,13 +254,20 @@ final class Standbys {
     return standby.snapshotAtMillis() > 0 && progressOf(standby.cluster()).savedIndex < index;
   }
 
-  OlderStandby olderStandby() {
+  KnownStandby knownStandby() {
     return proposals.notes().standbys().stream()
-        .filter(standby -> progressOf(standby.cluster()).format < ClusterMap.FORMAT_MAX)
-        .map(standby ->
-            silenceOf(standby) > HEARD_MILLIS_MAX ? OlderStandby.SILENT : OlderStandby.HEARD)
+        .map(this::classify)
         .max(Comparator.naturalOrder())
-        .orElse(OlderStandby.NONE);
+        .orElse(KnownStandby.NONE);
+  }
+
+  private KnownStandby classify(Standby standby) {
+    if (progressOf(standby.cluster()).format >= ClusterMap.FORMAT_MAX) {
+      return KnownStandby.CURRENT;
+    }
+    return silenceOf(standby) > HEARD_MILLIS_MAX
+        ? KnownStandby.OLDER_AND_SILENT
+        : KnownStandby.OLDER;
   }
 
   private long silenceOf(Standby standby) {

@@ -14,15 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param recordBytes how much it takes in new records
  * @param deltaBytes and in a {@link Delta}
  * @param savedAtMillis the time of that snapshot
+ * @param damaged the numbers of some records that it needs again; null for none
  */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record Ask(
     Cursor cursor,
     long lastHash,
     long savedIndex,
     int recordBytes,
     int deltaBytes,
-    @Extension(value = 7003, advisory = true) @Nullable Long savedAtMillis) {
+    @Extension(value = 7003, advisory = true) @Nullable Long savedAtMillis,
+    @Extension(value = 7104, advisory = true) long @Nullable [] damaged) {
   public static final Codec<Ask> CODEC = Codec.of(Ask.class);
+  public static final int DAMAGED_MAX = 512;
+
+  /** Why a pull is refused whose only fault is its range. */
+  public static final String MUST_SPLIT = "it is to split as the primary's shard has";
 
   /** With records of finished jobs and a delta, it fits a frame. */
   private static final int RECORD_BYTES_MAX = 32 << 20;

@@ -3,6 +3,7 @@ package io.tidewater.log.mirror;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.protocol.wire.Codec;
+import io.tidewater.protocol.wire.Extension;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param spare a number among the new records' that the primary has left out, under which the
  *     standby stages the delta. It has none of its own
  * @param moment present if the standby now has all that makes the shard as it was at one moment
+ * @param mends those of the {@link Ask#damaged} records that the primary has whole; null for none
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record MirrorPage(
@@ -23,7 +25,8 @@ public record MirrorPage(
     List<Note> finished,
     byte @Nullable [] delta,
     long spare,
-    @Nullable Moment moment) {
+    @Nullable Moment moment,
+    @Extension(value = 7105, advisory = true) @Nullable List<byte[]> mends) {
   static final Codec<MirrorPage> CODEC = Codec.of(MirrorPage.class);
 
   /**

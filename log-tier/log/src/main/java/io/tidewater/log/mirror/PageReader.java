@@ -59,6 +59,7 @@ public final class PageReader {
   private final long spare;
   private final int recordsMax;
   private final Supplier<Moment> takeMoment;
+  private @Nullable List<byte[]> mends;
 
   /**
    * The cursor must be of this store's log.
@@ -95,11 +96,37 @@ public final class PageReader {
             0,
             ask.recordBytes(),
             ask.deltaBytes(),
-            null);
+            null,
+            ask.damaged());
   }
 
   /** Gives the new records, and the rest as bytes. It gives up if the shard's range changes. */
   public void read(BiConsumer<List<byte[]>, byte[]> done, Runnable gaveUp) {
+    if (ask.damaged() == null) {
+      readChanges(done, gaveUp);
+      return;
+    }
+    reads.find(
+        Arrays.stream(ask.damaged()).filter(store::contains).sorted().distinct().toArray(),
+        found -> {
+          List<JobRef> jobs = new ArrayList<>();
+          long bytes = 0;
+          for (JobRef job : found.values()) {
+            if (bytes < ask.recordBytes() / 4 && !store.isDamaged(job)) {
+              jobs.add(job);
+              bytes += job.length();
+            }
+          }
+          reads.loadRecords(
+              jobs,
+              loaded -> {
+                mends = List.copyOf(loaded.values());
+                readChanges(done, gaveUp);
+              });
+        });
+  }
+
+  private void readChanges(BiConsumer<List<byte[]>, byte[]> done, Runnable gaveUp) {
     Plan first = plan();
     reads.find(
         first.wanted(),
@@ -315,7 +342,8 @@ public final class PageReader {
               finished,
               delta == null ? null : Delta.CODEC.encode(delta),
               spare,
-              delta == null ? null : moment);
+              delta == null ? null : moment,
+              mends);
       done.accept(records, MirrorPage.CODEC.encode(page));
     }
   }

@@ -31,7 +31,8 @@ import java.util.stream.LongStream;
  * the payload of a record that is no job. So there may be any number, and checkpoints, catch-ups
  * and the quota treat them like all records.
  */
-final class StagedDeltas {
+public final class StagedDeltas {
+  private static final String TYPE = "delta";
   private static final long RETRY_MILLIS = 1_000;
 
   private final ShardLeader leader;
@@ -47,12 +48,18 @@ final class StagedDeltas {
     store = leader.store();
   }
 
+  public static boolean isHolder(Job record) {
+    return record.version() != null
+        && record.queue().equals(PolicyChange.RESTORE_QUEUE)
+        && record.type().equals(TYPE);
+  }
+
   /** Puts the delta's record among the others of its page, and returns the state that lists it. */
   Mirrored stage(
       byte[] delta, long number, Mirrored state, List<byte[]> records, List<JobRef> statuses) {
     long now = store.storage().platform().clock().wallMillis();
     Job holder =
-        new Job(newId(), PolicyChange.RESTORE_QUEUE, "delta", now, now, Map.of(), delta)
+        new Job(newId(), PolicyChange.RESTORE_QUEUE, TYPE, now, now, Map.of(), delta)
             .asVersion(number);
     ByteBuf record = Unpooled.buffer(delta.length + 256);
     JobRecords.append(record, number, Objects.requireNonNull(state.source()).seal(), holder);

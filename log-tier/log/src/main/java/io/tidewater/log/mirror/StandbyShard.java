@@ -6,6 +6,7 @@ import io.tidewater.log.copy.PageInParts;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.mirror.MirrorPage.Moment;
 import io.tidewater.log.mirror.Puller.Arrived;
+import io.tidewater.log.store.Damage;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
@@ -42,6 +43,7 @@ public final class StandbyShard {
   private final ShardLeader leader;
   private final Group group;
   private final ShardStore store;
+  private final Damage damage;
   private final Primary primary;
   private final Clock clock;
   private final int entryBytes;
@@ -59,9 +61,15 @@ public final class StandbyShard {
   private long freedRecords;
 
   public StandbyShard(
-      ShardLeader leader, Group group, Primary primary, Platform platform, int entryBytes) {
+      ShardLeader leader,
+      Group group,
+      Damage damage,
+      Primary primary,
+      Platform platform,
+      int entryBytes) {
     this.leader = leader;
     this.group = group;
+    this.damage = damage;
     this.primary = primary;
     this.entryBytes = entryBytes;
     store = leader.store();
@@ -100,7 +108,9 @@ public final class StandbyShard {
         puller != null
             && trouble().isEmpty()
             && clock.wallMillis() - state().snapshot().asOfMillis() <= KEEPING_UP_MILLIS_MAX;
-    return new CopyProgress(keepsUp, deltas.isWaitingForRepair() ? 0 : closedInVersion);
+    boolean mustSplit = puller != null && puller.trouble().contains(Ask.MUST_SPLIT);
+    boolean isWhole = !deltas.isWaitingForRepair() && !store.hasDamage();
+    return new CopyProgress(keepsUp, mustSplit, isWhole ? closedInVersion : 0);
   }
 
   private String trouble() {
@@ -110,7 +120,10 @@ public final class StandbyShard {
     if (lacksRoom) {
       return "the standby has no room for more jobs; raise its disk quota, or add nodes";
     }
-    return puller == null ? "" : puller.trouble();
+    String ofPulls = puller == null ? "" : puller.trouble();
+    return ofPulls.isEmpty() && store.hasDamage()
+        ? "it has damaged jobs, and asks the primary for them; if this lasts, see `tidewater status` there"
+        : ofPulls;
   }
 
   /** Takes the next step, if the last has ended. */
@@ -177,7 +190,8 @@ public final class StandbyShard {
             savedIndex,
             size.recordBytes(),
             size.deltaBytes(),
-            savedIndex == 0 ? null : state.snapshot().asOfMillis());
+            savedIndex == 0 ? null : state.snapshot().asOfMillis(),
+            store.hasDamage() ? damage.wanted(Ask.DAMAGED_MAX) : null);
     return new ShardRequest.Pull(
         0,
         0,
@@ -192,6 +206,9 @@ public final class StandbyShard {
     Arrived next = pages.peek();
     if (next == null || group.majorityRoom() == Room.RECLAIMING) {
       return;
+    }
+    if (next.page().mends() != null) {
+      next.page().mends().forEach(damage::mend);
     }
     Moment moment = next.page().moment();
     if (moment != null

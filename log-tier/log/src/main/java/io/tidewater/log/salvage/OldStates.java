@@ -5,6 +5,7 @@ import io.tidewater.log.life.JobState.Ending;
 import io.tidewater.log.life.JobState.LaterPayload;
 import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Waiting;
+import io.tidewater.log.mirror.StagedDeltas;
 import io.tidewater.log.store.PastTicks;
 import io.tidewater.log.store.entry.Changes;
 import io.tidewater.log.store.entry.EntryBuilder;
@@ -256,7 +257,7 @@ final class OldStates {
    */
   @Nullable Status take(RecordScan.Found record) {
     Status status = statusOf(record);
-    if (status == null || status.isOnlyForBackups()) {
+    if (status == null || status.isOnlyForBackups() || StagedDeltas.isHolder(record.job())) {
       return null;
     }
     Long version = status.versionSequence();

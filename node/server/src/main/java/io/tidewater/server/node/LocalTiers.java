@@ -12,7 +12,7 @@ import io.tidewater.protocol.Topology;
 import io.tidewater.protocol.TypeList;
 import io.tidewater.protocol.TypeName;
 import io.tidewater.protocol.mirror.CopyProgress;
-import io.tidewater.protocol.mirror.OlderStandby;
+import io.tidewater.protocol.mirror.KnownStandby;
 import io.tidewater.relay.RelayTier;
 import java.util.List;
 import java.util.Map;
@@ -97,8 +97,8 @@ record LocalTiers(
   }
 
   @Override
-  public OlderStandby olderStandbyOf(int shard) {
-    return log.olderStandbyOf(shard);
+  public KnownStandby knownStandbyOf(int shard) {
+    return log.knownStandbyOf(shard);
   }
 
   @Override

@@ -28,7 +28,9 @@ final class MapScreen {
 
   MapScreen(Token token) {
     this.token = token;
-    seesLimits = token.allows(Right.ADMIN, Token.EVERY_QUEUE);
+    seesLimits =
+        token.allows(Right.ADMIN, Token.EVERY_QUEUE)
+            || token.allows(Right.MIRROR, Token.EVERY_QUEUE);
     List<String> queues =
         token.grants().values().stream().flatMap(Set::stream).distinct().sorted().toList();
     view = Hashing.xxh3_64().hashCharsToLong(seesLimits + " " + queues);

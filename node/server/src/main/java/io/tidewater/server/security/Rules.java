@@ -12,6 +12,7 @@ import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.Routing;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.protocol.mirror.Replaced;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ final class Rules {
 
   /** Why the token may not make the request, or null. Anything not listed is for operators. */
   static @Nullable String objection(Token token, Message request) {
+    if (isOfStandby(request) && token.allows(Right.MIRROR, Token.EVERY_QUEUE)) {
+      return null;
+    }
     return switch (request) {
       case ControlRequest.FetchMap _,
           ControlRequest.GetStats _,
@@ -70,6 +74,14 @@ final class Rules {
               isBeyondAQueue(change) ? Token.EVERY_QUEUE : change.name().queue());
       default -> need(token, Right.ADMIN, Token.EVERY_QUEUE);
     };
+  }
+
+  /** None of these changes or removes a job. */
+  private static boolean isOfStandby(Message request) {
+    return request instanceof ShardRequest.Pull
+        || request instanceof ControlRequest.GetDefinitions
+        || (request instanceof ControlRequest.ChangePolicy change
+            && change.name().equals(Replaced.POLICY));
   }
 
   private static boolean marksOwnUse(Token token, ControlRequest.ChangePolicy request) {

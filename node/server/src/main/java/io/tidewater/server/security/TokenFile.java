@@ -58,7 +58,7 @@ public record TokenFile(
   private static final int SECRET_CHARS_MIN = 16;
   private static final String SHAPE =
       "expected JSON with cluster_secret and tokens, each token with name, secret,"
-          + " and any of produce, work, admin, read, inspect and previous";
+          + " and any of produce, work, admin, read, inspect, mirror and previous";
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -68,8 +68,8 @@ public record TokenFile(
           .build();
 
   /**
-   * One token, and its queues for each right. An unused {@code inspect} is left out, as release
-   * 18101d19 refuses it.
+   * One token, and its queues for each right. An unused {@code inspect} or {@code mirror} is left
+   * out, as earlier releases refuse them.
    */
   public record Entry(
       String name,
@@ -79,6 +79,7 @@ public record TokenFile(
       List<String> admin,
       List<String> read,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> inspect,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> mirror,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Previous previous) {
     /** A right that the file leaves out is on no queue. */
     public Entry {
@@ -87,6 +88,10 @@ public record TokenFile(
       admin = orNone(admin);
       read = orNone(read);
       inspect = orNone(inspect);
+      mirror = orNone(mirror);
+      if (!mirror.stream().allMatch(Token.EVERY_QUEUE::equals)) {
+        throw new IllegalArgumentException("the mirror right of token " + name + " must be on *");
+      }
       // The name doubles as an SQS access key ID, in a header whose parts '/' and ',' divide.
       if (!name.matches("[\\w.-]{1,128}")) {
         throw new IllegalArgumentException(
@@ -103,11 +108,16 @@ public record TokenFile(
         List<String> admin,
         List<String> read,
         List<String> inspect) {
-      this(name, secret, produce, work, admin, read, inspect, null);
+      this(name, secret, produce, work, admin, read, inspect, List.of(), null);
+    }
+
+    public Entry forStandby() {
+      List<String> all = List.of(Token.EVERY_QUEUE);
+      return new Entry(name, secret, produce, work, admin, read, inspect, all, previous);
     }
 
     public Entry withSecrets(String present, @Nullable Previous earlier) {
-      return new Entry(name, present, produce, work, admin, read, inspect, earlier);
+      return new Entry(name, present, produce, work, admin, read, inspect, mirror, earlier);
     }
 
     /** Null once the overlap has ended. */
@@ -140,7 +150,9 @@ public record TokenFile(
               Right.READ,
               Set.copyOf(read),
               Right.INSPECT,
-              Set.copyOf(inspect)));
+              Set.copyOf(inspect),
+              Right.MIRROR,
+              Set.copyOf(mirror)));
     }
 
     @Override

@@ -32,10 +32,12 @@ import io.tidewater.protocol.message.ShardRequest.Cancel;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
 import io.tidewater.protocol.message.ShardRequest.Lookup;
 import io.tidewater.protocol.message.ShardRequest.Move;
+import io.tidewater.protocol.message.ShardRequest.Pull;
 import io.tidewater.protocol.message.ShardRequest.Settle;
 import io.tidewater.protocol.message.ShardRequest.Sweep;
 import io.tidewater.protocol.message.WorkerReply;
 import io.tidewater.protocol.message.WorkerRequest;
+import io.tidewater.protocol.mirror.Replaced;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -276,6 +278,27 @@ class GuardTest {
     Client reader = new Client("mail", Right.READ);
     reader.guard.receive(allowed);
     assertThat(reader.passed).isEmpty();
+  }
+
+  @Test
+  void aStandbysTokenCopiesAndClosesTheClusterAndChangesNoJob() {
+    Client client = new Client("*", Right.MIRROR);
+    List<Message> needed =
+        List.of(
+            new Pull(1, 1, 1, 2, 0, new byte[0], null),
+            new ControlRequest.GetDefinitions(2, ""),
+            new ControlRequest.ChangePolicy(3, Replaced.POLICY, PolicyChange.DELETE));
+    needed.forEach(client.guard::receive);
+
+    client.guard.receive(new ControlRequest.PutLimit(4, "db", null));
+    client.guard.receive(
+        new ControlRequest.ChangePolicy(5, new TypeName("mail", "*"), PolicyChange.DELETE));
+    client.guard.receive(new ControlRequest.AcceptRisk(6, 1));
+
+    assertThat(client.passed).isEqualTo(needed);
+    assertThat(client.heard).hasSize(3).allMatch(Refusal.Rejected.class::isInstance);
+    var limited = ClusterMap.NONE.with(new Definitions(Map.of("db", new Limit(0, 2)), Map.of()));
+    assertThat(client.see(limited)).isEqualTo(limited);
   }
 
   @Test

@@ -3,9 +3,11 @@ package io.tidewater.simulator.regions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.client.core.Caller;
+import io.tidewater.platform.DamagedIndexException;
 import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.ShardRequest;
@@ -17,7 +19,9 @@ import io.tidewater.simulator.regions.Ledger.Name;
 import io.tidewater.world.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion loses nothing unless it is forced, and a standby says what is in its way. */
 class PromotionTest extends PrimaryAndStandby {
@@ -91,9 +95,8 @@ class PromotionTest extends PrimaryAndStandby {
     checkEndsWith(10, standby);
   }
 
-  @Test
-  void onlyForceGoesOnAfterThePrimaryHasAcceptedALoss() {
-    Region standby = standbyWith(24 << 20);
+  /** The standby then has the only copies of 100, and the primary has 200 others. */
+  private void loseJobsAtPrimary(Region standby) {
     Host<RegionNode> survivor = primary.nodes().getFirst();
     survivor.powerLoss();
     enqueue(100, 0);
@@ -104,15 +107,147 @@ class PromotionTest extends PrimaryAndStandby {
       host.drive().wipe();
     }
     primary.nodes().forEach(Region::restart);
-    world.runFor(15_000);
-    for (ClusterMap.Shard group : primary.map().groups()) {
-      survivor.connect(_ -> {}).send(new ControlRequest.AcceptRisk(1, group.id()));
-    }
-    primary.awaitReady();
-    world.runFor(5_000);
+    acceptEveryRisk(primary);
     enqueue(200, 0);
     assertThat(unfinishedIn(primary)).isEqualTo(200);
     awaitTrouble("accepted a loss", standby);
+  }
+
+  @Test
+  void aSplitDoesNotMakeAStandbyFollowPastALoss() {
+    Region standby = standbyWith(24 << 20);
+    loseJobsAtPrimary(standby);
+
+    primary.addNode();
+    await(() -> primary.map().shards().size() == 8, standby);
+    world.runFor(20_000);
+
+    assertThat(standby.map().shards()).hasSizeLessThan(8);
+    assertThat(unfinishedIn(standby)).isEqualTo(100);
+  }
+
+  @Test
+  void aStandbyFetchesItsDamagedJobsAgain() {
+    Region standby = standbyWith(24 << 20);
+    enqueue(9_000, 1_000);
+    awaitCopy(standby);
+    world.network().partition(primary.ids(), standby.ids());
+    var drive = standby.nodes().getFirst().drive();
+    assertThat(drive.list("spill")).isNotEmpty();
+    for (String name : drive.list("spill")) {
+      int size = Objects.requireNonNull(drive.fileSizes().get("spill/" + name));
+      drive.garble("spill/" + name, size / 2);
+    }
+    await(() -> hasDamage(standby), standby);
+
+    world.network().heal();
+    standby.promote();
+
+    checkEndsWith(9_000, standby);
+    assertThat(hasDamage(standby)).isFalse();
+  }
+
+  private static boolean hasDamage(Region region) {
+    return region.stats().nodes().stream()
+        .flatMap(node -> node.replicas().stream())
+        .anyMatch(replica -> replica.trouble().contains("damaged"));
+  }
+
+  @Test
+  void aStandbyThatReturnsToAnOpenedPrimaryDoesNotSayThatNothingWasLost() {
+    Region standby = standbyWith(24 << 20);
+    standby.promote();
+    checkEndsWith(0, standby);
+    standby.nodes().forEach(Host::powerLoss);
+    primary.set(Replaced.POLICY, Replaced.changing(primary.map(), null));
+
+    standby.nodes().forEach(Region::restart);
+    standby.awaitReady();
+    world.runFor(2_000);
+
+    assertThat(standby.status().lostNothing()).isFalse();
+    assertThat(standby.status().isPrimaryClosed()).isFalse();
+  }
+
+  @Test
+  void aPromotedClusterWhoseShardsHaveStartedAgainIsStillPromoted() {
+    Region standby = standbyWith(24 << 20);
+    enqueue(3_000, 1_000);
+    standby.promote();
+    checkEndsWith(3_000, standby);
+
+    startAgainEmpty(standby);
+
+    await(() -> standby.status().state() == State.PROMOTED, standby);
+    await(() -> standby.nodes().getFirst().drive().usedBytes("damaged") == 0, standby);
+    assertThat(
+            standby.stats().nodes().getFirst().replicas().stream()
+                .mapToLong(NodeStats.Replica::dead)
+                .sum())
+        .isEqualTo(3_000);
+  }
+
+  @Test
+  void aFormerPrimaryIsNeverAStandby() {
+    Region standby = standbyWith(24 << 20);
+    world.network().partition(primary.ids(), standby.ids());
+    standby.promoteByForce();
+    await(() -> standby.status().state() == State.PROMOTED, standby);
+    world.network().heal();
+
+    primary.follow(standby);
+
+    awaitTrouble("has been a primary", primary);
+    assertThat(primary.status().state()).isEqualTo(State.STARTING);
+  }
+
+  @Test
+  @ExpectedToFail(value = "one-cut-node-stops-standby", withExceptions = AssertionError.class)
+  void aStandbyFollowsThoughOneOfItsNodesCannotReachThePrimary() {
+    Region standby = following(new Region(world, shape(24 << 20), 10, 3, 0));
+
+    world
+        .network()
+        .partition(primary.ids(), List.of(standby.map().shards().getFirst().preferredLeader()));
+    world.runFor(1_000);
+
+    awaitCopy(standby);
+  }
+
+  @Test
+  @ExpectedToFail(value = "standby-salvage-waits", withExceptions = AssertionError.class)
+  void aStandbyThatHasCopiedAllAgainDropsItsSetAsideFiles() {
+    Region standby = standbyWith(24 << 20);
+    enqueue(3_000, 1_000);
+    awaitCopy(standby);
+
+    startAgainEmpty(standby);
+    awaitCopy(standby);
+
+    await(() -> standby.nodes().getFirst().drive().usedBytes("damaged") == 0, standby);
+  }
+
+  private void startAgainEmpty(Region single) {
+    Host<RegionNode> host = single.nodes().getFirst();
+    host.powerLoss();
+    host.drive().setAside(new DamagedIndexException("lost"), 24 << 20);
+    host.start();
+    acceptEveryRisk(single);
+  }
+
+  private void acceptEveryRisk(Region region) {
+    world.runFor(15_000);
+    for (ClusterMap.Shard group : region.map().groups()) {
+      region.nodes().getFirst().connect(_ -> {}).send(new ControlRequest.AcceptRisk(1, group.id()));
+    }
+    region.awaitReady();
+    world.runFor(5_000);
+  }
+
+  @Test
+  void onlyForceGoesOnAfterThePrimaryHasAcceptedALoss() {
+    Region standby = standbyWith(24 << 20);
+    loseJobsAtPrimary(standby);
     checkWaitsWithPrimaryOpen(standby);
 
     standby.promoteByForce();

@@ -401,6 +401,28 @@ class StandbyTest extends PrimaryAndStandby {
   }
 
   @Test
+  @ExpectedToFail(value = "standby-loses-dropped-results", withExceptions = AssertionError.class)
+  void aStandbyThatHasRoomAgainHasTheResultsThatItDropped() {
+    Region standby = standbyWith(4 << 20);
+    primary.set(Jobs.typeOf(Kind.PLAIN), Policy.EMPTY.withKeepFinished(600_000L));
+    enqueue(300, 0);
+    for (LeaseToken lease : lease(300, standby)) {
+      Outcome done = Outcome.of(lease, Outcome.Action.COMPLETE).withResult(new byte[1_000]);
+      primary.call(core -> core.report(done, Caller.PATIENT)).join();
+    }
+    await(() -> standby.stats().finished().records() == 300, standby);
+    enqueue(6_000, 1_000);
+    world.runFor(20_000);
+
+    purge();
+    awaitCopy(standby);
+    world.runFor(20_000);
+
+    assertThat(primary.stats().finished().dropped()).isZero();
+    assertThat(standby.stats().finished().records()).isGreaterThanOrEqualTo(300);
+  }
+
+  @Test
   void aFullStandbySaysSoAndFollowsTheDrain() {
     Region standby = standbyWith(4 << 20);
     enqueue(6_000, 1_000);
