@@ -29,7 +29,7 @@ The name has an advisory extension, so 0.4.0's producers read it as the policy o
 
 **A lease from before the limit** belongs to the common record, and the shard may not know of it yet. `EarlierSlot` counts it at the tenant's gate until a count has covered it.
 
-**A wrong guess: that tenants' records could share the types' room.** The fifth simulated seed starved a poller of another queue. Limited tenants had filled the 64 KB dispatcher, and a type with a long lease was told to leave, which [stops it for 5 s](../docs/known-issues.md).
+**A wrong guess: that tenants' records could share the types' room.** The fifth simulated seed starved a poller of another queue. Limited tenants had filled the 64 KB dispatcher, and a type with a long lease was told to leave, which [stops it for 5 s](../README.md#known-issues).
 They now have a tenth of dispatch memory to themselves, and push out only one another. That is about 1,400 bytes each, so 10,000 want 140 MB of dispatch memory. With less they take turns, and are asked for again once a second.
 
 **No default cap.** It would give every tenant with a waiting job a lane, a record and a bucket at the issuer. With a million tenants that is over 2 GB, so it does not fit this mechanism.
