@@ -76,6 +76,12 @@ public final class MadeId {
         isServed);
   }
 
+  /** Beside the row's job, like a follow-up. It names no step. */
+  public static String ofReceipt(RowReceipt receipt, LongPredicate isServed) {
+    String name = "r" + HexFormat.of().toHexDigits(receipt.row());
+    return beside(receipt.jobHash(), salt -> salt == 0 ? name : name + "r" + salt, isServed);
+  }
+
   private static String beside(long parentHash, IntFunction<String> name, LongPredicate isServed) {
     String place = HexFormat.of().toHexDigits(placeOf(parentHash), PLACE_DIGITS);
     for (int salt = 0; ; salt++) {

@@ -1,11 +1,31 @@
 package io.tidewater.protocol;
 
+import io.tidewater.protocol.wire.Extension;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A sender's number for a job, by which a shard knows every copy of it, whoever passes it on.
  *
  * @param floor the sender's lowest serial that still awaits an answer
+ * @param row set instead of the numbers if a {@link RowReceipt} is to tell the job's copies
  */
-public record Origin(long sender, long floor, long serial, Doubt doubt) {
+public record Origin(
+    long sender, long floor, long serial, Doubt doubt, @Extension(7400) @Nullable Row row) {
+  /**
+   * A row of an outbox.
+   *
+   * @param readAfterMillis a cluster time since which the row has been seen in its table
+   */
+  public record Row(long identity, long readAfterMillis) {}
+
+  public Origin(long sender, long floor, long serial, Doubt doubt) {
+    this(sender, floor, serial, doubt, null);
+  }
+
+  public static Origin ofRow(long identity, long readAfterMillis) {
+    return new Origin(0, 0, 0, Doubt.NOTHING, new Row(identity, readAfterMillis));
+  }
+
   /** What the sender has sent before with no definite answer, and so may yet arrive. */
   public enum Doubt {
     NOTHING,
@@ -25,7 +45,8 @@ public record Origin(long sender, long floor, long serial, Doubt doubt) {
 
   /**
    * A sender that shards remember however long it is silent, as it keeps its serials in a database.
-   * One random sender in a million is such a one by chance, which costs a little memory.
+   * An outbox's relay is one until it can use receipts. One random sender in a million is such a
+   * one by chance, which costs a little memory.
    */
   public static long lastingSender(long random) {
     return LASTING | (random & OWN_BITS);

@@ -43,6 +43,14 @@ public sealed interface ShardReply extends Reply {
   record Bound(long requestId, long millis) implements ShardReply {}
 
   /**
+   * So many of the first receipts are released. The rest are to be sent again.
+   *
+   * @param nowMillis the cluster's time
+   */
+  @Tag(7401)
+  record ReceiptsReleased(long requestId, int count, long nowMillis) implements ShardReply {}
+
+  /**
    * One shard's largest tenants.
    *
    * @param lastHash any higher ones that were asked for are another shard's

@@ -9,6 +9,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.RowReceipt;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.batch.BatchHandle;
@@ -343,6 +344,14 @@ public sealed interface ShardRequest extends Request {
    */
   @Tag(6100)
   record RankTenants(long requestId, int shard, TenantQuery query, long firstHash, long lastHash)
+      implements ShardRequest {}
+
+  /**
+   * Says that the rows of these receipts are deleted for good. From cluster format 8. Answered by
+   * {@link ShardReply.ReceiptsReleased}. With no receipts, it only asks for the time.
+   */
+  @Tag(7400)
+  record ReleaseReceipts(long requestId, int shard, List<RowReceipt> receipts)
       implements ShardRequest {}
 
   /**

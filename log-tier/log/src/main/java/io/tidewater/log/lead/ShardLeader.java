@@ -193,6 +193,7 @@ public final class ShardLeader implements Issuer.Host {
   private final Calls calls;
   private final QueueQuotas queueQuotas;
   private final OldStandIns oldStandIns;
+  private final RowReceipts receipts;
   private final Admission admission;
   private final EnqueueLine enqueues;
   private final Settlement settlement;
@@ -306,6 +307,7 @@ public final class ShardLeader implements Issuer.Host {
     var localIds = new LocalIds(hashRange, platform.random());
     queueQuotas = new QueueQuotas(group, store, proposals, hashRange, policies, platform);
     oldStandIns = new OldStandIns(group, store, proposals, hashRange, policies);
+    receipts = new RowReceipts(reads, proposals, transitions, hashRange, policies, clock);
     admission =
         new Admission(
             group,
@@ -315,6 +317,7 @@ public final class ShardLeader implements Issuer.Host {
             queueQuotas,
             resends,
             sqsRetries,
+            receipts,
             counters,
             this::relay,
             this::isOnlyCopy,
@@ -480,6 +483,7 @@ public final class ShardLeader implements Issuer.Host {
     }
     switch (request) {
       case ShardRequest.Enqueue enqueue -> enqueues.receive(call, enqueue);
+      case ShardRequest.ReleaseReceipts release -> receipts.release(call, release);
       case ShardRequest.Settle settle -> SettleCall.serve(call, settle, settlement);
       case ShardRequest.Lookup lookup -> lookups.lookUp(call, lookup);
       case ShardRequest.AwaitEnd wait -> endWaits.receive(call, wait);

@@ -138,6 +138,15 @@ public final class Transitions {
     proposals.setFacts(finalJobs.added(bare), BatchFacts.NONE.owing(owed));
   }
 
+  /** Gives an outbox row's receipt an end, unless it has one. */
+  void releaseReceipt(JobRef receipt, long untilMillis) {
+    if (receipt.state() instanceof Remembered open
+        && open.untilMillis() == Remembered.UNTIL_RELEASED) {
+      proposals.beginChangeOf(receipt);
+      proposals.setState(receipt, new Remembered(untilMillis, open.after()));
+    }
+  }
+
   /** The part's batch has counted what it owed. */
   public void clearDebt(JobRef part) {
     if (part.state() instanceof Owing) {

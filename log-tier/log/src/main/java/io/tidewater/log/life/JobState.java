@@ -266,6 +266,12 @@ public sealed interface JobState {
 
   /** It holds the ID, so that an enqueue is a duplicate. */
   record Remembered(long untilMillis, After after) implements StandIn {
+    /**
+     * The end of an outbox row's receipt while that row may exist. It is among the times that a
+     * restore accepts. From cluster format 8.
+     */
+    public static final long UNTIL_RELEASED = 1L << 47;
+
     /** What became of the job. Cluster format 4, backups, salvages and SQS moves do not say. */
     public enum After {
       UNKNOWN,

@@ -38,7 +38,8 @@ final class Seats {
 
     static Role of(Message message) {
       return switch (message) {
-        case ShardRequest.Enqueue _, ShardRequest.CloseBatch _ -> PRODUCER;
+        case ShardRequest.Enqueue _, ShardRequest.CloseBatch _, ShardRequest.ReleaseReceipts _ ->
+            PRODUCER;
         case WorkerRequest.Subscribe _, WorkerRequest.Poll _ -> WORKER;
         case ControlRequest.FetchMap _,
             ControlRequest.AnnounceWorker _,

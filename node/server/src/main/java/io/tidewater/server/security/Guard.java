@@ -147,7 +147,7 @@ public final class Guard implements Link {
     var batch =
         new Sieved<>(
             IntStream.range(0, jobs.size()).boxed().toList(),
-            i -> mayEnqueue(jobs.get(i)) || (asksShard && isLasting(request, i)));
+            i -> mayEnqueue(jobs.get(i)) || (asksShard && isOfOutbox(request, i)));
     long id = request.requestId();
     UnaryOperator<List<EnqueueResult>> complete =
         results -> batch.merge(results, i -> refusalOf(request, i));
@@ -185,6 +185,10 @@ public final class Guard implements Link {
 
   private boolean mayEnqueue(NewJob job) {
     return Rules.needToEnqueue(token, job) == null;
+  }
+
+  private static boolean isOfOutbox(ShardRequest.Enqueue request, int i) {
+    return isLasting(request, i) || request.originOf(i).row() != null;
   }
 
   private static boolean isLasting(ShardRequest.Enqueue request, int i) {

@@ -50,6 +50,9 @@ final class Rules {
       case ShardRequest.AwaitEnd wait -> needToSee(token, wait.queue());
       case ShardRequest.FindBatch find -> needToSee(token, find.batch().queue());
       case ShardRequest.CloseBatch close -> need(token, Right.PRODUCE, close.batch().queue());
+      // Only a reader of a row can name its receipt, and it may have lost the right to that queue.
+      case ShardRequest.ReleaseReceipts _ ->
+          token.queuesOf(Right.PRODUCE).isEmpty() ? token + " has no produce right" : null;
       case ShardRequest.Cancel cancel -> need(token, Right.ADMIN, cancel.queue());
       case ShardRequest.Sweep sweep
           when sweep.operation() == Operation.LIST_DEAD

@@ -6,6 +6,7 @@ import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.lead.CurrentJob;
 import io.tidewater.log.lead.IdHolders;
 import io.tidewater.log.lead.Proposals;
+import io.tidewater.log.lead.RowReceipts;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.lead.Transitions;
 import io.tidewater.log.lead.stats.Counters;
@@ -26,6 +27,8 @@ import io.tidewater.protocol.JobView.Cause;
 import io.tidewater.protocol.JobView.Sequel;
 import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
+import io.tidewater.protocol.Origin;
+import io.tidewater.protocol.RowReceipt;
 import io.tidewater.protocol.SqsMessage;
 import io.tidewater.protocol.Tenants;
 import io.tidewater.protocol.TypeName;
@@ -34,6 +37,7 @@ import io.tidewater.protocol.batch.BatchState;
 import io.tidewater.protocol.batch.PartEnd;
 import io.tidewater.protocol.batch.PartId;
 import io.tidewater.protocol.message.ShardRequest.Enqueue;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -91,11 +95,16 @@ public final class Admission {
   static final EnqueueResult AWAITS_NAME =
       EnqueueResult.failed(Status.UNKNOWN, "it awaits the message that it repeats");
 
-  /** A request, with the hashes of its IDs and what the index knows of its SQS calls. */
+  /**
+   * A request, with the hashes of its IDs and what the index knows of its SQS calls.
+   *
+   * @param receipts by their places, the IDs of the receipts of jobs that are an outbox's rows
+   */
   record Arrival(
       Call call,
       Enqueue request,
       List<ScopedId> ids,
+      Map<Integer, ScopedId> receipts,
       SqsCalls.@Nullable Lookup sqsCalls,
       RepeatedMessages repeated) {}
 
@@ -106,6 +115,7 @@ public final class Admission {
   private final QueueQuotas queueQuotas;
   private final Resends resends;
   private final SqsRetries sqsRetries;
+  private final RowReceipts receipts;
   private final Counters counters;
   private final Supplier<ShardLeader.Listener> relay;
   private final BooleanSupplier isOnlyCopy;
@@ -120,6 +130,7 @@ public final class Admission {
       QueueQuotas queueQuotas,
       Resends resends,
       SqsRetries sqsRetries,
+      RowReceipts receipts,
       Counters counters,
       Supplier<ShardLeader.Listener> relay,
       BooleanSupplier isOnlyCopy,
@@ -131,6 +142,7 @@ public final class Admission {
     this.queueQuotas = queueQuotas;
     this.resends = resends;
     this.sqsRetries = sqsRetries;
+    this.receipts = receipts;
     this.counters = counters;
     this.relay = relay;
     this.isOnlyCopy = isOnlyCopy;
@@ -215,6 +227,22 @@ public final class Admission {
     queueQuotas.await(queue, retry);
   }
 
+  /** For an {@link Arrival}. */
+  Map<Integer, ScopedId> receiptsOf(Enqueue request, List<ScopedId> ids) {
+    if (request.origins() == null) {
+      return Map.of();
+    }
+    Map<Integer, ScopedId> found = new HashMap<>();
+    for (int i = 0; i < ids.size(); i++) {
+      Origin.Row row = request.originOf(i).row();
+      if (row != null) {
+        ScopedId job = ids.get(i);
+        found.put(i, receipts.idOf(new RowReceipt(job.queue(), job.hash(), row.identity())));
+      }
+    }
+    return found;
+  }
+
   /**
    * Decides one of a request's jobs.
    *
@@ -233,6 +261,11 @@ public final class Admission {
 
     EnqueueResult ofOtherTry = sqsRetries.recognise(request, i, next.sqsCalls());
     EnqueueResult earlier = ofOtherTry != null ? ofOtherTry : resends.recognise(request, i);
+    Origin.Row row = request.originOf(i).row();
+    ScopedId receipt = row == null ? null : next.receipts().get(i);
+    if (earlier == null && row != null && receipt != null) {
+      earlier = receipts.recognise(row, receipt, jobsWithId);
+    }
     if (earlier != null) {
       LOG.debug("shard {} recognised a resend", request.shard());
       if (job.runsAgain()) {
@@ -243,6 +276,26 @@ public final class Admission {
     if (request.isForbidden(i)) {
       return resends.turnedDown(request, i, FORBIDDEN);
     }
+    if (receipt == null) {
+      return decideNew(next, i, jobsWithId, hasRoom, refusal);
+    }
+    // Even a duplicate leaves a receipt, so every row needs room.
+    long now = clock.wallMillis();
+    EnqueueResult obstacle =
+        hasRoom ? resultOf(queueQuotas.consider(Job.of(job, now, now))) : refuse();
+    if (obstacle != null) {
+      return obstacle.equals(AWAITS_QUOTA) ? obstacle : resends.turnedDown(request, i, obstacle);
+    }
+    EnqueueResult result = decideNew(next, i, jobsWithId, hasRoom, refusal);
+    receipts.issue(receipt, job.type(), result, queueQuotas::admit);
+    return result;
+  }
+
+  /** For a job that is no copy of one which was decided before. */
+  private EnqueueResult decideNew(
+      Arrival next, int i, IdMatches jobsWithId, boolean hasRoom, @Nullable EnqueueResult refusal) {
+    Enqueue request = next.request();
+    NewJob job = request.jobs().get(i);
     long now = clock.wallMillis();
     String objection = objectionTo(job);
     if (objection != null) {

@@ -89,7 +89,13 @@ public final class EnqueueLine {
   private Arrival arrivalOf(Call call, Enqueue request, RepeatedMessages repeated) {
     List<ScopedId> ids = new ArrayList<>(request.jobs().size());
     request.jobs().forEach(job -> ids.add(ScopedId.of(job.queue(), job.id())));
-    return new Arrival(call, request, ids, sqsRetries.lookUp(request), repeated);
+    return new Arrival(
+        call,
+        request,
+        ids,
+        admission.receiptsOf(request, ids),
+        sqsRetries.lookUp(request),
+        repeated);
   }
 
   /** Requests that must wait stay here, and the server then stops reading their sockets. */
@@ -132,6 +138,7 @@ public final class EnqueueLine {
       Waiting next = waiting.remove();
       batch.add(next);
       ids.addAll(next.arrival.ids());
+      ids.addAll(next.arrival.receipts().values());
       for (NewJob job : next.arrival.request().jobs()) {
         bytes += job.contentBytes();
       }
@@ -158,6 +165,12 @@ public final class EnqueueLine {
         return;
       }
       removals.guard(call, id.hash());
+    }
+    for (ScopedId receipt : next.arrival.receipts().values()) {
+      if (!hashRange.serves(receipt.hash())) {
+        call.redirect();
+        return;
+      }
     }
     List<EnqueueResult> results = decideJobs(next, jobsWithId, hasRoom);
     RepeatedMessages repeated = next.arrival.repeated();

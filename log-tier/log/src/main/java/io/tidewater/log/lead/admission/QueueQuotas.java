@@ -75,6 +75,17 @@ public final class QueueQuotas {
     return verdict;
   }
 
+  /** Like {@link #take}, but it takes no room. */
+  Verdict consider(Job job) {
+    QuotaAccount account = accountOf(job.queue());
+    if (account == null) {
+      return Verdict.ADMITTED;
+    }
+    Verdict verdict = account.considerBytes(job.id(), JobRecords.lengthOf(job));
+    watch(account);
+    return verdict;
+  }
+
   /** For jobs of one queue that are admitted all or none, as another ends. It takes no room. */
   Verdict consider(JobRef ended, List<Job> jobs) {
     String queue = jobs.getFirst().queue();

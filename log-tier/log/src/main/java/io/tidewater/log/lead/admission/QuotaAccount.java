@@ -132,7 +132,8 @@ final class QuotaAccount {
     return held.getAsLong() - reserveFromBytes < share * reserveBytes;
   }
 
-  private Verdict considerBytes(String id, int bytes) {
+  /** Like {@link #take}, but it takes no room. */
+  Verdict considerBytes(String id, int bytes) {
     Verdict verdict = judge(bytes);
     switch (verdict) {
       case ADMITTED -> {}

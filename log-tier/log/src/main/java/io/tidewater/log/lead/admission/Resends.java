@@ -195,6 +195,6 @@ public final class Resends {
   /** Null unless it is a sender with serials. */
   private static @Nullable Origin originOf(Enqueue request, int i) {
     Origin origin = request.originOf(i);
-    return origin.equals(Origin.NONE) || origin.isOfCall() ? null : origin;
+    return origin.equals(Origin.NONE) || origin.isOfCall() || origin.row() != null ? null : origin;
   }
 }

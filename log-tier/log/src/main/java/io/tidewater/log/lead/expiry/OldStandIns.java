@@ -6,6 +6,7 @@ import io.tidewater.log.lead.HashRange;
 import io.tidewater.log.lead.Janitor;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.Proposals;
+import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes;
@@ -39,6 +40,7 @@ public final class OldStandIns {
         job ->
             job.isStandIn()
                 && !job.statusOrInitial().isFreeOfQueueQuota()
+                && job.atMillis() != Remembered.UNTIL_RELEASED
                 && hashRange.serves(job.hash())
                 && !proposals.isChanging(job.sequence());
     walk =

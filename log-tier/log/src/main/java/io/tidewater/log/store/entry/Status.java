@@ -228,7 +228,8 @@ public record Status(
         Kind.REMEMBERED,
         0,
         standIn.untilMillis(),
-        TALLIED_APART,
+        // A producer decides how long a receipt stays open, so its queue's quota must bound those.
+        standIn.untilMillis() == Remembered.UNTIL_RELEASED ? 0 : TALLIED_APART,
         standIn instanceof Freed ? FREED : "",
         null,
         null,
