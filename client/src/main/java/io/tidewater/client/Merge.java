@@ -69,12 +69,25 @@ final class Merge implements Backups.Load {
                 sender.visit(
                     part.stream()
                         .filter(view -> !LateCompletions.isOne(view) && isWanted(view))
+                        .map(this::markedIfInDoubt)
                         .toList());
               },
               progress);
       completions.drain(sender);
       return jobs;
     }
+  }
+
+  /** A letter from before cluster format 6 does not show that its payload was replaced. */
+  private JobView markedIfInDoubt(JobView view) {
+    Long unmarkedBefore = backup.start().unmarkedBeforeMillis();
+    return view.state() == JobView.State.DEAD
+            && view.sequel() == null
+            && unmarkedBefore != null
+            && view.atMillis() < unmarkedBefore
+            && map.allowsUnknownSequels()
+        ? view.withSequel(JobView.Sequel.UNKNOWN)
+        : view;
   }
 
   /** What a finished job has left comes only if this cluster would keep it for as long. */

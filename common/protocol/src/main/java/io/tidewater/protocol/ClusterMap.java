@@ -150,6 +150,11 @@ public record ClusterMap(
     return lettersMarkedFromMillis != null && diedAtMillis < lettersMarkedFromMillis;
   }
 
+  /** Whether a letter may be marked as {@link JobView.Sequel#UNKNOWN}. */
+  public boolean allowsUnknownSequels() {
+    return hasFormat(8);
+  }
+
   /** The control group, described as a shard that owns no hashes. */
   public Shard controlGroup() {
     return new Shard(CONTROL_GROUP, 0, -1, controlNodes, 0, controlLeaving);

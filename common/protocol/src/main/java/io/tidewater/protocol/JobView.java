@@ -127,6 +127,25 @@ public record JobView(
         facts);
   }
 
+  public JobView withSequel(Sequel later) {
+    return new JobView(
+        key,
+        job,
+        state,
+        attempts,
+        atMillis,
+        lastError,
+        heldUntilMillis,
+        expiresFromMillis,
+        snoozed,
+        cause,
+        behind,
+        end,
+        later,
+        placeMillis,
+        facts);
+  }
+
   public JobView withCause(Cause why) {
     return new JobView(
         key,
@@ -213,7 +232,17 @@ public record JobView(
      * SQS has deleted its queue, or a merge has brought it. The letter holds no ID, but may still
      * be that ID's latest job.
      */
-    ID_FREED
+    ID_FREED,
+    /**
+     * A merge has brought it from a backup that does not say whether its payload was replaced. It
+     * is otherwise like {@link #ID_FREED}. From cluster format 8.
+     */
+    UNKNOWN;
+
+    /** Whether a later job is known to have had the ID. */
+    public boolean isLaterJob() {
+      return this == ANOTHER_JOB || this == REPLACEMENT;
+    }
   }
 
   /** Why a job became a dead letter. */

@@ -4,6 +4,7 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
@@ -326,5 +327,27 @@ class MergeTest {
     assertThat(target.contents()).containsExactly("letter DEAD");
     target.cluster.redrive("doc");
     assertThat(target.contents()).containsExactly("letter WAITING");
+  }
+
+  @Test
+  @ExpectedToFail(value = "merge-leaves-out-results", withExceptions = AssertionError.class)
+  void aResultIsMergedThoughAnotherQueueFinishesJobsWithoutRecords() {
+    Policy keeping = Policy.EMPTY.withKeepFinished(HOUR);
+    source.cluster.setRarePolicy(keeping);
+    source.enqueue("doc", "done");
+    source.run("doc", Action.COMPLETE);
+    target.cluster.setRarePolicy(keeping);
+    String busy =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "busy" + i)
+            .filter(queue -> Math.floorMod(queue.hashCode() - "q".hashCode(), 4_096) == 0)
+            .findFirst()
+            .orElseThrow();
+    target.cluster.enqueueIn(busy, "other");
+    target.cluster.cancelIn(busy, "other");
+
+    target.merge(source.backUp());
+
+    assertThat(target.sweep(Operation.EXPORT_FINISHED, ALL)).hasSize(1);
   }
 }

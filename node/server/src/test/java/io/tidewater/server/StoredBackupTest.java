@@ -69,6 +69,21 @@ class StoredBackupTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"jobs-0.3.0.backup, 0", "jobs-0.4.0.backup, 1"})
+  void aMergedLetterWhosePayloadMayHaveBeenReplacedRunsOnlyByItsKey(String name, int redrivenInBulk)
+      throws Exception {
+    try (DatedNode node = DatedNode.start(data, SOON_AFTER_WRITING)) {
+      Admin admin = node.client().admin();
+      admin.backups().restore(Path.of("src/test/resources/formats", name), /* merge= */ true, _ -> {});
+      var letter = Selections.keys(List.of(show(admin, "dead").key()));
+
+      admin.redrive(Selections.all()).run();
+
+      assertThat(admin.redrive(letter).run()).isEqualTo(1 - redrivenInBulk);
+    }
+  }
+
   private static JobView show(Admin admin, String id) {
     return admin.lookUp("mail", id).orElseThrow(() -> new AssertionError(id + " is lost"));
   }

@@ -224,7 +224,9 @@ public final class Lifecycle {
       case TimeUp _ -> isOver(job.lease()) ? become(job.under(null)) : REFUSED;
       case Delete delete -> delete(job, delete);
       case Follow(var sequel) ->
-          job.sequel() == sequel || job.sequel() == Sequel.REPLACEMENT
+          job.sequel() == sequel
+                  || job.sequel() == Sequel.REPLACEMENT
+                  || (job.sequel() == Sequel.UNKNOWN && sequel != Sequel.REPLACEMENT)
               ? REFUSED
               : become(job.followedBy(sequel));
       case Redrive _ when job.sequel() == Sequel.REPLACEMENT -> REFUSED;

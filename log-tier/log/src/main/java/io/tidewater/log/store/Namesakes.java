@@ -138,7 +138,7 @@ public final class Namesakes {
   /** A merged letter holds no ID, and so cannot stand for an earlier one that does. */
   private static boolean isFreed(Rows.Stored row) {
     Status status = row.status();
-    return status != null && status.sequel() == Sequel.ID_FREED;
+    return status != null && status.sequel() != null && !status.sequel().isLaterJob();
   }
 
   private void offer(Match match, Seat seat, long rank) {

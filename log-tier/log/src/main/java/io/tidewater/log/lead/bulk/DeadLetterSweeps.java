@@ -167,7 +167,9 @@ public final class DeadLetterSweeps {
    */
   private boolean needsChoice(SweepStep step, JobRef dead, List<JobRef> sameId) {
     List<JobKey> keys = step.request().selection().keys();
-    if (keys.isEmpty() && policies.get().topology().map().mayLackMarks(dead.atMillis())) {
+    if (keys.isEmpty()
+        && (dead.sequel() == Sequel.UNKNOWN
+            || policies.get().topology().map().mayLackMarks(dead.atMillis()))) {
       return true;
     }
     if (!dead.statusOrInitial().isSalvaged()) {

@@ -151,7 +151,8 @@ public record JobRef(
 
   /** Whether it is a dead letter whose ID a later job has had. */
   public boolean isFollowed() {
-    return sequel() != null && sequel() != Sequel.ID_FREED;
+    Sequel sequel = sequel();
+    return sequel != null && sequel.isLaterJob();
   }
 
   public boolean isEnding() {
