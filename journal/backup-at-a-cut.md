@@ -23,7 +23,7 @@ The answer to a mark waits for no commit. The answer to the resumption does, whi
 | Copy a record at its first change | A completion would have to read its payload first |
 | **Keep the earlier status in the new one** | Chosen. Checkpoints, catch-ups and splits carry it without knowing of it |
 | One hold for a shard | The first design. A backup would wait 45 s behind a killed one, and two could each hold some shards. A list in the status cost little more |
-| Drop the hold when the disk is full | The first design too, and not built. A hold keeps no record that the shard did not have at the cut, and a full cluster is one that most needs its backup to end |
+| Drop the hold when the disk is full | Chosen, once it keeps a quarter of the shard. It was left out at first, as a full cluster most needs its backup to end. But a drained cluster would then refuse jobs for as long as a slow backup ran |
 
 ## Wrong guesses
 

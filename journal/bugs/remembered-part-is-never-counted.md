@@ -21,4 +21,6 @@ Keeping the end of every remembered part was turned down, as an outage of the st
 
 Only the first has been run.
 
-**Tests.** `BackedUpChainsTest`, and the three of `StandbyTest` that begin `aRememberedPart`. The one with a death is expected to fail.
+A backup has since become [one of a cut](../backup-at-a-cut.md), which keeps those IDs and no longer has that price.
+
+**Tests.** The three of `StandbyTest` that begin `aRememberedPart`. The one with a death is expected to fail.

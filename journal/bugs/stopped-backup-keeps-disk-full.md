@@ -6,7 +6,7 @@
 
 **Cause.** The hold lasted ten minutes, and only a backup that succeeded ended it. Nothing was freed while any hold existed.
 
-**Fix.** A backup ends its hold however it ends. The hold of a killed program lapses after 45 s, by a time that is logged. Each record goes as soon as no hold covers it.
+**Fix.** A backup ends its hold however it ends. The hold of a killed program lapses after 45 s, by a time that is logged. Each record goes as soon as no hold covers it. A shard that is short of room also ends a hold that keeps a quarter of its bytes.
 
 **Test.** `BackupCutTest.aBackupThatIsNotHeardFromFreesItsRoomWithinAMinuteAndCannotGoOn`.
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.log.lead.Cuts;
 import io.tidewater.log.store.Sequences;
+import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
@@ -194,6 +195,25 @@ class BackupCutTest {
         .isInstanceOfSatisfying(
             Refusal.Rejected.class,
             refusal -> assertThat(refusal.code()).isEqualTo(HoldForBackup.LAPSED));
+  }
+
+  @Test
+  void aFullClusterIsBackedUpButGivesUpItsHoldOnceThatKeepsNewJobsOut() {
+    var full = new ShardUser(new LogCluster(1, 4_000_000));
+    int saved = 0;
+    while (full.enqueue("job" + saved, "x".repeat(10_000)) == EnqueueResult.Status.SAVED) {
+      saved++;
+    }
+    var backup = HeldBackup.of(full.cluster, 1);
+    full.cluster.cancel("job0");
+    full.cluster.world.runFor(3_000);
+    assertThat(backup.jobs()).hasSize(saved);
+
+    full.sweep(Operation.PURGE, ALL);
+    full.cluster.world.runFor(5_000);
+
+    assertThat(full.enqueue("new", "x".repeat(10_000))).isEqualTo(EnqueueResult.Status.SAVED);
+    assertThat(backup.renew(Long.MAX_VALUE, backup.mark().jobs())).isFalse();
   }
 
   @Test

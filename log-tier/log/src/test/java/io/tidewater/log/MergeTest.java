@@ -4,7 +4,6 @@ import static io.tidewater.log.ShardUser.ALL;
 import static io.tidewater.log.ShardUser.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.tidewater.protocol.Definitions;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
@@ -29,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merge adds a dead letter for each job that a shard lacks, and changes nothing that it has. */
 class MergeTest {

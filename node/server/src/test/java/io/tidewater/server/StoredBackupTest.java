@@ -75,7 +75,9 @@ class StoredBackupTest {
       throws Exception {
     try (DatedNode node = DatedNode.start(data, SOON_AFTER_WRITING)) {
       Admin admin = node.client().admin();
-      admin.backups().restore(Path.of("src/test/resources/formats", name), /* merge= */ true, _ -> {});
+      admin
+          .backups()
+          .restore(Path.of("src/test/resources/formats", name), /* merge= */ true, _ -> {});
       var letter = Selections.keys(List.of(show(admin, "dead").key()));
 
       admin.redrive(Selections.all()).run();

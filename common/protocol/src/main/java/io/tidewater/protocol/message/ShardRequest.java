@@ -398,7 +398,7 @@ public sealed interface ShardRequest extends Request {
     public static final String LAPSED_REASON =
         "a shard no longer keeps the backup's jobs, as the backup stood still for "
             + LASTS_MILLIS / 1_000
-            + " s or the shard lost data; take it again";
+            + " s, or the shard needed their room or lost data; take it again";
 
     /** What is asked. */
     public enum Step {

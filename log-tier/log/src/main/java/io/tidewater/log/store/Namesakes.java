@@ -3,7 +3,6 @@ package io.tidewater.log.store;
 import io.tidewater.log.store.entry.Status;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.log.store.index.SpillFile;
-import io.tidewater.protocol.JobView.Sequel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -120,6 +120,8 @@ final class ChainBackups {
             if (page != null && page.skipped() == 0) {
               page.jobs().stream().filter(JobView::isWhole).forEach(steps::add);
               client.after(world.random().nextLong(200), () -> renewAndGoOn(page.cursor()));
+            } else {
+              client.when(client.core().backups().end(name), _ -> {});
             }
           });
     }

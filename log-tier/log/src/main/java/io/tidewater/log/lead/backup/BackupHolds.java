@@ -1,6 +1,7 @@
 package io.tidewater.log.lead.backup;
 
 import io.tidewater.consensus.Group;
+import io.tidewater.consensus.Room;
 import io.tidewater.log.lead.Calls.Call;
 import io.tidewater.log.lead.Cuts;
 import io.tidewater.log.lead.HashRange;
@@ -11,6 +12,7 @@ import io.tidewater.log.lead.bulk.HeldExport;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Changes.Range;
 import io.tidewater.log.store.entry.Note.BackupHold;
+import io.tidewater.log.store.entry.Tally;
 import io.tidewater.protocol.Clock;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.CutMark;
@@ -29,6 +31,8 @@ public final class BackupHolds {
   /** Each may add an earlier status to a record's. */
   private static final int HOLDS_MAX = 8;
 
+  private final Group group;
+  private final ShardStore store;
   private final Proposals proposals;
   private final HashRange hashRange;
   private final Cuts cuts;
@@ -47,6 +51,8 @@ public final class BackupHolds {
       Cuts cuts,
       Supplier<Policies> policies,
       Clock clock) {
+    this.group = group;
+    this.store = store;
     this.proposals = proposals;
     this.hashRange = hashRange;
     this.cuts = cuts;
@@ -92,7 +98,8 @@ public final class BackupHolds {
         return;
       }
       long cut = hold.cut();
-      proposals.note(new BackupHold(cut, 0, proposals.nextSequence(), nextEndMillis()));
+      proposals.note(
+          new BackupHold(cut, 0, proposals.nextSequence(), nextEndMillis(), noJobBytes()));
       cuts.mark(cut);
       marks.put(cut, markOf(cut));
     }
@@ -122,7 +129,9 @@ public final class BackupHolds {
         call.reply(new Refusal.Rejected(call.id(), "invalid", "the cursor is malformed"));
         return;
       }
-      proposals.note(new BackupHold(hold.cut(), from, hold.belowSequence(), nextEndMillis()));
+      proposals.note(
+          new BackupHold(
+              hold.cut(), from, hold.belowSequence(), nextEndMillis(), hold.noJobBytes()));
       releases.add(hold.fromSequence(), from);
     }
     proposals.afterCommit(() -> reply(call, hold.exists(), null));
@@ -155,12 +164,28 @@ public final class BackupHolds {
       for (BackupHold hold : proposals.notes().backupHolds()) {
         long leftMillis = hold.untilMillis() - clock.wallMillis();
         // It lies too far ahead if the cluster's time has been set back.
-        if (leftMillis <= 0 || leftMillis > 2 * HoldForBackup.LASTS_MILLIS) {
+        if (leftMillis <= 0 || leftMillis > 2 * HoldForBackup.LASTS_MILLIS || crowdsOutJobs(hold)) {
           end(hold);
         }
       }
     }
     releases.tick();
+  }
+
+  /** New jobs come before a backup, but one that keeps little may finish on a full cluster. */
+  private boolean crowdsOutJobs(BackupHold hold) {
+    long keptBytes = noJobBytes() - hold.noJobBytes();
+    return keptBytes > Math.max(tally().bytes(), store.storage().fileBytesMax()) / 4
+        && (store.storage().space().isShort() || group.majorityRoom() == Room.EXHAUSTED);
+  }
+
+  private long noJobBytes() {
+    Tally all = tally();
+    return all.bytes() - all.jobBytes();
+  }
+
+  private Tally tally() {
+    return store.hot().lanes().total().plus(store.cold().total());
   }
 
   private ClusterMap map() {

@@ -80,12 +80,15 @@ public sealed interface Note
   /**
    * A backup has yet to read the records from one number to below another, as they were at its cut.
    * An end of 0 withdraws it. From cluster format 8.
+   *
+   * @param noJobBytes what the shard had at the cut in records that are no jobs
    */
   @Tag(7206)
-  record BackupHold(long cut, long fromSequence, long belowSequence, long untilMillis)
+  record BackupHold(
+      long cut, long fromSequence, long belowSequence, long untilMillis, long noJobBytes)
       implements Note {
     public static BackupHold none(long cut) {
-      return new BackupHold(cut, 0, 0, 0);
+      return new BackupHold(cut, 0, 0, 0, 0);
     }
 
     public boolean exists() {
