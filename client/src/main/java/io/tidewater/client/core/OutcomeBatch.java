@@ -5,14 +5,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 
 /** Outcomes that are reported together, and get one reply. For the core's thread. */
 public final class OutcomeBatch {
   private final List<CompletableFuture<Outcome.Status>> results = new ArrayList<>();
   private final List<CompletableFuture<Outcome.Status>> extensions = new ArrayList<>();
+  private final List<Outcome> outcomes;
   private boolean gaveUp;
 
   public OutcomeBatch(ClientCore core, List<Outcome> outcomes, Caller caller) {
+    this.outcomes = outcomes;
     // Once it has its reply, the caller may go on through another node.
     Caller untilReply = () -> !gaveUp && caller.waits();
     for (Outcome outcome : outcomes) {
@@ -37,23 +40,27 @@ public final class OutcomeBatch {
 
   public CompletableFuture<List<Outcome.Status>> statuses() {
     return CompletableFuture.allOf(results.toArray(new CompletableFuture<?>[0]))
-        .handle((all, thrown) -> statusesOf(results));
+        .handle((all, thrown) -> statusesOfAll());
   }
 
   /**
    * Nodes answer for their own parts, and one part's refusal must not hide that another is done.
    */
-  private static List<Outcome.Status> statusesOf(List<CompletableFuture<Outcome.Status>> results) {
+  private List<Outcome.Status> statusesOfAll() {
     boolean allRefused = results.stream().allMatch(CompletableFuture::isCompletedExceptionally);
-    return results.stream()
-        .map(result -> (allRefused ? result : result.exceptionally(OutcomeBatch::refused)).join())
+    return IntStream.range(0, results.size())
+        .mapToObj(i ->
+            (allRefused
+                    ? results.get(i)
+                    : results.get(i).exceptionally(thrown -> refused(outcomes.get(i), thrown)))
+                .join())
         .toList();
   }
 
-  private static Outcome.Status refused(Throwable thrown) {
+  private static Outcome.Status refused(Outcome outcome, Throwable thrown) {
     Failure failure = Failure.of(thrown);
     return failure != null && failure.code().equals("forbidden")
-        ? Outcome.Status.STALE
+        ? outcome.statusIfForbidden()
         : Outcome.Status.UNKNOWN;
   }
 

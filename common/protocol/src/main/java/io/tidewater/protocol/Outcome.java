@@ -85,6 +85,16 @@ public record Outcome(
     return new Outcome(lease, Action.RELEASE, "", BY_POLICY, /* precedesStart= */ true);
   }
 
+  /**
+   * Its answer where it is forbidden and others of its batch are not. To SQS a stale deletion is a
+   * success, whereas one that is unknown comes again, and alone is refused.
+   */
+  public Status statusIfForbidden() {
+    return action == Action.COMPLETE && LeaseToken.isVisibilityTimeout(lease.leaseId())
+        ? Status.UNKNOWN
+        : Status.STALE;
+  }
+
   /** Whether it is like {@link #givingBack}, and so takes back any word of the job's start. */
   public boolean isGivingBack() {
     return action == Action.RELEASE && precedesStart != null;

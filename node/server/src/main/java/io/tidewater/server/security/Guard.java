@@ -228,22 +228,12 @@ public final class Guard implements Link {
               reply instanceof WorkerReply.Settled settled
                   ? new WorkerReply.Settled(
                       id,
-                      batch.merge(settled.results(), Guard::statusOfForbidden),
+                      batch.merge(settled.results(), Outcome::statusIfForbidden),
                       settled.revisions())
                   : reply);
     }
     List<Outcome> unsealed = batch.kept().stream().map(o -> o.with(o.lease().withSeal(0))).toList();
     node.accept(this, narrowed.apply(unsealed));
-  }
-
-  /**
-   * To SQS a stale deletion is a success. One that is unknown comes again, and alone is refused.
-   */
-  private static Outcome.Status statusOfForbidden(Outcome outcome) {
-    return outcome.action() == Outcome.Action.COMPLETE
-            && LeaseToken.isVisibilityTimeout(outcome.lease().leaseId())
-        ? Outcome.Status.UNKNOWN
-        : Outcome.Status.STALE;
   }
 
   private void move(ShardRequest.Move move) {
