@@ -137,6 +137,11 @@ public record ClusterMap(
     return formatVersion >= version;
   }
 
+  /** Whether a moved job may pass the limits on headers, as {@link Limits#checkMoved} lets it. */
+  public boolean allowsExtraHeadersOfMoves() {
+    return hasFormat(8);
+  }
+
   /** Whether shards can keep their records as they were at one cut, which a backup needs. */
   public boolean allowsCuts() {
     return hasFormat(8);

@@ -1,6 +1,7 @@
 package io.tidewater.protocol;
 
 import io.netty.buffer.ByteBufUtil;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,9 @@ public final class Limits {
 
   /** What headers may take beside any payload. They may also take what a payload leaves. */
   public static final int HEADER_BYTES_MAX = 8 << 10;
+
+  /** For the headers that a move adds, which have a UUID, two numbers and a queue's name. */
+  private static final int MOVE_HEADER_BYTES_MAX = 512;
 
   public static final int ERROR_CHARS_MAX = 2_000;
   public static final long DELAY_MILLIS_MAX = 10 * 366 * 86_400_000L;
@@ -155,6 +159,22 @@ public final class Limits {
     return job.headers().isEmpty()
         ? null
         : checkHeaders(job.headers(), Math.max(job.payload().length, job.plainBytes()));
+  }
+
+  /**
+   * For a job that may have been moved to a dead-letter queue. It may have been full before, so the
+   * headers that a move adds do not count.
+   */
+  public static @Nullable String checkMoved(NewJob job) {
+    if (!job.headers().containsKey(SqsMessage.MOVED_HEADER)) {
+      return check(job);
+    }
+    Map<String, String> own = new HashMap<>(job.headers());
+    List.of(SqsMessage.ID_HEADER, SqsMessage.RECEIVES_HEADER, SqsMessage.MOVED_HEADER)
+        .forEach(own::remove);
+    return bytesOf(job.headers()) - bytesOf(own) > MOVE_HEADER_BYTES_MAX
+        ? check(job)
+        : check(job.withContent(own, job.payload(), job.plainBytes()));
   }
 
   private static @Nullable String checkWaiting(NewJob job) {

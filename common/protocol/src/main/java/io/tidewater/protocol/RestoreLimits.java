@@ -13,7 +13,7 @@ public final class RestoreLimits {
     Job job = view.job();
 
     String problem =
-        Limits.check(
+        Limits.checkMoved(
             new NewJob(
                 job.id(),
                 job.queue(),

@@ -13,6 +13,14 @@ public record SqsMessage(boolean takesQueuesDelay, boolean isNamedByBody) {
   /** The header with a job's {@code MessageId}, unless that follows from its ID. */
   public static final String ID_HEADER = "sqs-system:MessageId";
 
+  /** How often a moved message was received in its earlier queues. */
+  public static final String RECEIVES_HEADER = "sqs-system:Receives";
+
+  /**
+   * When a moved message was first sent, unless it is FIFO and starts anew; a space; its source.
+   */
+  public static final String MOVED_HEADER = "sqs-system:Moved";
+
   public static final String NO_QUEUE = "the FIFO queue has been deleted, or was never created";
   public static final String NO_NAME =
       "the queue must have ContentBasedDeduplication, or the message a MessageDeduplicationId";

@@ -7,10 +7,13 @@ import io.tidewater.client.Leases;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.core.Demand;
 import io.tidewater.protocol.LeaseToken;
+import io.tidewater.protocol.Limits;
 import java.net.http.HttpClient;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
@@ -53,6 +56,46 @@ class SqsMoveTest {
     for (String queue : List.of(source, target)) {
       assertThat(api.get("/v1/waiting?queue=" + queue).ok().get("jobs")).isEmpty();
     }
+  }
+
+  @Test
+  void aMessageWithNoRoomForMoreHeadersKeepsItsIdAndTellsItsSource(LocalCluster cluster) {
+    String source = UUID.randomUUID().toString();
+    String target = source + "-dead";
+    String redrive =
+        "{\"deadLetterTargetArn\":\"arn:aws:sqs:r:0:" + target + "\",\"maxReceiveCount\":1}";
+    sqs(cluster, "CreateQueue")
+        .post("/", "{'QueueName':%s,'Attributes':%s}", source, Map.of("RedrivePolicy", redrive))
+        .ok();
+    Map<String, String> headers = new HashMap<>();
+    IntStream.range(0, Limits.HEADERS_MAX).forEach(i -> headers.put("h" + i, "v"));
+    new Api(cluster)
+        .post(
+            "/v1/jobs",
+            "{'jobs':[{'queue':%s,'type':'t','payload':'x','headers':%s}]}",
+            source,
+            headers)
+        .ok();
+    JsonNode first = receive(cluster, source, 10).at("/Messages/0");
+    assertThat(receive(cluster, source, 4).has("Messages")).isFalse();
+
+    JsonNode moved = receive(cluster, target, 10).at("/Messages/0");
+
+    assertThat(moved.get("MessageId")).isEqualTo(first.get("MessageId"));
+    assertThat(moved.at("/Attributes/SentTimestamp"))
+        .isEqualTo(first.at("/Attributes/SentTimestamp"));
+    assertThat(moved.at("/Attributes/ApproximateReceiveCount").asString()).isEqualTo("2");
+    assertThat(moved.at("/Attributes/DeadLetterQueueSourceArn").asString()).endsWith(source);
+  }
+
+  private static JsonNode receive(LocalCluster cluster, String queue, int waitSeconds) {
+    return sqs(cluster, "ReceiveMessage")
+        .post(
+            "/",
+            "{'QueueUrl':%s,'WaitTimeSeconds':%s,'VisibilityTimeout':1,'AttributeNames':['All']}",
+            "/0/" + queue,
+            waitSeconds)
+        .ok();
   }
 
   private static JsonNode lease(Api api, String queue) {

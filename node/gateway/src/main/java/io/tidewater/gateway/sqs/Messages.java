@@ -1,9 +1,12 @@
 package io.tidewater.gateway.sqs;
 
+import static io.tidewater.protocol.SqsMessage.MOVED_HEADER;
+import static io.tidewater.protocol.SqsMessage.RECEIVES_HEADER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Limits;
@@ -29,14 +32,6 @@ final class Messages {
 
   /** A group that the job's type does not tell. */
   private static final String GROUP_HEADER = "sqs-system:Group";
-
-  /** How often a moved message was received in its earlier queues. */
-  private static final String RECEIVES_HEADER = "sqs-system:Receives";
-
-  /**
-   * When a moved message was first sent, unless it is FIFO and starts anew; a space; its source.
-   */
-  private static final String MOVED_HEADER = "sqs-system:Moved";
 
   /** The names of the headers that came from the HTTP request, and so are not attributes. */
   private static final String IMPLIED_HEADER = "sqs-system:Implied";
@@ -130,33 +125,17 @@ final class Messages {
         : UUID.nameUUIDFromBytes(jobId.getBytes(UTF_8)).toString();
   }
 
-  /**
-   * A copy for a dead-letter queue. Its ID comes from the key and the version, so moving a payload
-   * twice makes one copy, and a later payload makes its own. The time keeps it apart from a
-   * restored copy, as another cluster's keys may be the same.
-   */
-  static NewJob movedTo(String queue, Delivery delivery) {
+  /** The headers of its copy in a dead-letter queue. */
+  static Map<String, String> headersIn(String queue, Delivery delivery, ClusterMap map) {
     Job job = delivery.job();
     Map<String, String> headers = new LinkedHashMap<>(job.headers());
     headers.putIfAbsent(SqsMessage.ID_HEADER, messageIdOf(job.id(), null));
     // The receive that moves it gives it to nobody.
     headers.put(RECEIVES_HEADER, Integer.toString(receivesOf(delivery) - 1));
     headers.put(MOVED_HEADER, (Fifo.is(queue) ? "" : sentAtOf(job)) + " " + job.queue());
-    Long version = delivery.lease().version();
-    String id =
-        queue
-            + ":"
-            + delivery.lease().key()
-            + "-"
-            + job.enqueuedAtMillis()
-            + (version == null ? "" : "." + version);
-    NewJob copy =
-        new NewJob(id, queue, job.type(), 0, 0, headers, job.payload()).with(job.standing());
-
-    return Limits.check(copy) == null
-        ? copy
-        : new NewJob(id, queue, job.type(), 0, 0, job.headers(), job.payload())
-            .with(job.standing());
+    NewJob copy = new NewJob("-", queue, job.type(), 0, 0, headers, job.payload());
+    String problem = map.allowsExtraHeadersOfMoves() ? Limits.checkMoved(copy) : Limits.check(copy);
+    return problem == null ? headers : job.headers();
   }
 
   static JsonObject toMessage(Delivery delivery, SqsInput request, long nowMillis) {

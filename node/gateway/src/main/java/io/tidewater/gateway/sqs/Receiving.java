@@ -9,6 +9,7 @@ import io.tidewater.gateway.http.HttpError;
 import io.tidewater.gateway.http.Response;
 import io.tidewater.gateway.json.JobForms;
 import io.tidewater.gateway.json.JsonObject;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.LeaseToken;
 import io.tidewater.protocol.Limits;
@@ -147,12 +148,20 @@ final class Receiving {
 
   private static CompletableFuture<?> move(
       Cluster cluster, List<Delivery> jobs, String target, @Nullable String policy) {
-    return moveInOneStep(cluster, jobs, target, policy).thenCompose(cluster::report);
+    return cluster
+        .admin()
+        .cachedTopology()
+        .thenCompose(topology -> moveInOneStep(cluster, topology.map(), jobs, target, policy))
+        .thenCompose(cluster::report);
   }
 
   /** Gives the outcomes for the leases. One whose job was not moved must not end it. */
   private static CompletableFuture<List<Outcome>> moveInOneStep(
-      Cluster cluster, List<Delivery> jobs, String target, @Nullable String policy) {
+      Cluster cluster,
+      ClusterMap map,
+      List<Delivery> jobs,
+      String target,
+      @Nullable String policy) {
     List<CompletableFuture<Outcome>> outcomes =
         Batches.map(
             jobs,
@@ -160,7 +169,7 @@ final class Receiving {
                 cluster
                     .client()
                     .leases()
-                    .move(job.lease(), target, Messages.movedTo(target, job).headers(), policy)
+                    .move(job.lease(), target, Messages.headersIn(target, job, map), policy)
                     .thenApply(
                         moved -> Outcome.of(job.lease(), moved ? Action.COMPLETE : Action.RELEASE))
                     .exceptionally(

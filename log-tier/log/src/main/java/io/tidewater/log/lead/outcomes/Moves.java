@@ -171,7 +171,10 @@ public final class Moves {
   /** If it cannot, it ends the call or lets it wait. */
   private boolean admit(Pending move, JobRef job, NewJob copy) {
     Call call = move.call;
-    String invalid = Limits.check(copy);
+    String invalid =
+        policies.get().topology().map().allowsExtraHeadersOfMoves()
+            ? Limits.checkMoved(copy)
+            : Limits.check(copy);
     if (invalid != null) {
       call.reply(new Refusal.Rejected(call.id(), "invalid", invalid));
       return false;
