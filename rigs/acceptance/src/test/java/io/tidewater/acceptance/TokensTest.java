@@ -495,6 +495,24 @@ class TokensTest {
         .isEqualTo(100_000_000);
   }
 
+  @Test
+  void creatingAQueueThatHasAPolicyNeedsNoRightAndReplacesNothing() {
+    Api api = as(cluster.access().token());
+    api.call("PUT", "/v1/policies/preset/*", "{'lease_ms':600000}").ok();
+    try (SqsClient dev = sqs("dev", cluster.access().token());
+        SqsClient producer = sqs("seldom", SELDOM)) {
+      assertThat(producer.createQueue(r -> r.queueName("preset")).queueUrl()).endsWith("/preset");
+      assertThatThrownBy(() -> producer.createQueue(r -> r.queueName("unheard-of")))
+          .hasMessageContaining("403");
+      Map<String, String> shorter = Map.of("VisibilityTimeout", "30");
+      assertThatThrownBy(
+              () -> dev.createQueue(r -> r.queueName("preset").attributesWithStrings(shorter)))
+          .hasMessageContaining("exists with other attributes");
+    }
+    assertThat(api.get("/v1/policies/preset/*").ok().at("/own/lease_ms").asLong())
+        .isEqualTo(600_000);
+  }
+
   /** So many that they travel in parts, some of which are wholly forbidden. */
   @Test
   void forbiddenOutcomesDoNotHideOneThatTookEffect() {

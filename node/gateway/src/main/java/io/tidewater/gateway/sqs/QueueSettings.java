@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -248,6 +249,29 @@ record QueueSettings(Policy policy) {
 
   QueueSettings withoutDeletions() {
     return new QueueSettings(SqsLabels.withoutDeletions(policy));
+  }
+
+  /**
+   * After a {@code CreateQueue}, which replaces nothing. A queue's first one may add the attributes
+   * and tags that nobody has set, since a send or an operator's policy may have come before it.
+   */
+  QueueSettings created(String queue, Map<String, String> attributes, Map<String, String> tags) {
+    Map<String, String> present = attributes();
+    Map<String, String> wanted = withAttributes(queue, attributes).attributes();
+    Map<String, String> unset = new LinkedHashMap<>(attributes);
+    unset.keySet().removeIf(name -> isCreated() || isSet(name));
+    if (attributes.keySet().stream()
+        .anyMatch(name ->
+            !unset.containsKey(name) && !Objects.equals(wanted.get(name), present.get(name)))) {
+      throw SqsError.queueNameExists("the queue " + queue + " exists with other attributes");
+    }
+    return isCreated()
+        ? this
+        : withAttributes(queue, unset).withTags(tags, List.of()).withTags(tags(), List.of());
+  }
+
+  private boolean isSet(String attribute) {
+    return attribute.equals(VISIBILITY) ? policy.leaseMillis() != null : label(attribute) != null;
   }
 
   QueueSettings withAttributes(String queue, Map<String, String> attributes) {

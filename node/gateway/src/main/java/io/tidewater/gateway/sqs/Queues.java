@@ -2,6 +2,7 @@ package io.tidewater.gateway.sqs;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tidewater.client.AsyncAdmin;
 import io.tidewater.client.BulkOperation;
@@ -46,20 +47,28 @@ final class Queues {
     return createOrUpdate(
             call,
             queue,
-            settings -> {
-              QueueSettings wanted = settings.withAttributes(queue, call.input().queueAttributes);
-              if (!settings.isCreated()) {
-                return wanted.withTags(call.input().tags, List.of());
-              }
-              if (!wanted.attributes().equals(settings.attributes())) {
-                throw SqsError.queueNameExists(
-                    "the queue " + queue + " exists with other attributes");
-              }
-              return settings;
-            },
+            settings -> settings.created(queue, call.input().queueAttributes, call.input().tags),
             // Programs create their queues at every start, which a stopped shard must not prevent.
             call.isRetry())
-        .thenApply(_ -> urlReply(call, queue));
+        .thenApply(_ -> urlReply(call, queue))
+        .exceptionallyCompose(failure ->
+            StoredSettings.hasCode(failure, "forbidden")
+                ? existsAsAsked(call, queue)
+                    .thenCompose(exists ->
+                        exists ? completedFuture(urlReply(call, queue)) : failedFuture(failure))
+                : failedFuture(failure));
+  }
+
+  /** A queue may exist by its policy or its jobs alone, and then its creation needs no right. */
+  private static CompletableFuture<Boolean> existsAsAsked(SqsCall call, String queue) {
+    return StoredSettings.of(call, queue)
+        .thenCompose(settings ->
+            settings
+                    .withAttributes(queue, call.input().queueAttributes)
+                    .attributes()
+                    .equals(settings.attributes())
+                ? call.known().has(call, queue)
+                : completedFuture(false));
   }
 
   static CompletableFuture<Response> setAttributes(SqsCall call) {

@@ -84,7 +84,7 @@ final class StoredSettings {
                 : failedFuture(failure));
   }
 
-  private static boolean hasCode(Throwable failure, String code) {
+  static boolean hasCode(Throwable failure, String code) {
     return Failures.causeOf(failure) instanceof TidewaterException e && e.code().equals(code);
   }
 
