@@ -323,7 +323,7 @@ public final class AsyncAdmin {
     }
     return engine.call(core -> {
       core.watchTopology();
-      return core.topology();
+      return core.connected();
     });
   }
 

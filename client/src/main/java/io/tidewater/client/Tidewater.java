@@ -185,7 +185,7 @@ public final class Tidewater implements AutoCloseable {
 
   /** Completes once the cluster has been reached, and fails as soon as every server has. */
   public CompletableFuture<Topology> connected() {
-    return engine.call(ClientCore::topology);
+    return engine.call(ClientCore::connected);
   }
 
   /**

@@ -359,9 +359,14 @@ public final class ClientCore {
     return controlCalls.report(finished, caller);
   }
 
-  /** The cached map, once there is one. Fails as soon as every seed has. */
+  /** The cached map, once there is one. Like any call, it waits for a cluster that is down. */
   public CompletableFuture<Topology> topology() {
-    return mapWatch.first();
+    return mapWatch.first(/* waitsForCluster= */ true);
+  }
+
+  /** Likewise, but it fails as soon as every seed has. */
+  public CompletableFuture<Topology> connected() {
+    return mapWatch.first(/* waitsForCluster= */ false);
   }
 
   /** The map as some node has it now. */

@@ -24,6 +24,11 @@ final class MapWatch implements Part {
 
   private final class Waiter extends PendingRequest {
     private final CompletableFuture<Topology> result = new CompletableFuture<>();
+    private final boolean waitsForCluster;
+
+    Waiter(boolean waitsForCluster) {
+      this.waitsForCluster = waitsForCluster;
+    }
 
     @Override
     void failed(Failure failure) {
@@ -56,9 +61,9 @@ final class MapWatch implements Part {
     return (watching && cluster.hasMap()) ? cluster.topology() : null;
   }
 
-  /** Fails as soon as every seed has. */
-  CompletableFuture<Topology> first() {
-    Waiter waiter = new Waiter();
+  /** Unless it waits for a cluster that is down, it fails as soon as every seed has. */
+  CompletableFuture<Topology> first(boolean waitsForCluster) {
+    Waiter waiter = new Waiter(waitsForCluster);
     inFlight.add(waiter);
     waiters.add(waiter);
     return waiter.result;
@@ -68,7 +73,10 @@ final class MapWatch implements Part {
   public void reconsider() {
     Failure failure = waiters.isEmpty() ? null : cluster.seedFailure();
     if (failure != null) {
-      abandon(failure.code(), failure.reason());
+      boolean mayPass = failure.code().equals(Failure.UNAVAILABLE);
+      waiters.stream()
+          .filter(waiter -> !(mayPass && waiter.waitsForCluster))
+          .forEach(waiter -> inFlight.fail(waiter, failure.code(), failure.reason()));
     }
     waiters.removeIf(waiter -> waiter.isDone());
     if (fetch != null && (fetch.peer.health() != Peer.Health.UP || hasWorkerMoved(fetch.peer))) {

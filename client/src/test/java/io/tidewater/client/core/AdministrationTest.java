@@ -213,10 +213,21 @@ final class AdministrationTest {
   @Test
   void connectingFailsAsSoonAsEverySeedHasAndNamesThem() {
     cluster.dead.addAll(List.of(1, 2, 3));
-    CompletableFuture<Topology> connected = cluster.core.topology();
+    CompletableFuture<Topology> connected = cluster.core.connected();
     cluster.run(400);
     assertThatThrownBy(() -> connected.getNow(null))
         .hasMessageContaining("n:3: connection refused");
+  }
+
+  @Test
+  void aFirstMapForAnyOtherCallWaitsForAClusterThatIsDown() {
+    cluster.dead.addAll(List.of(1, 2, 3));
+    CompletableFuture<Topology> map = cluster.core.topology();
+    cluster.run(2_000);
+    assertThat(map).isNotDone();
+    cluster.dead.clear();
+    cluster.run(2_000);
+    assertThat(map).isCompleted();
   }
 
   private void found(Arrival<ShardRequest.Lookup> lookup, long sequence) {

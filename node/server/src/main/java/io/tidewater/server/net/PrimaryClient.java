@@ -82,7 +82,7 @@ public final class PrimaryClient implements Primary, AutoCloseable {
     call(
         of,
         core ->
-            core.topology()
+            core.connected()
                 .thenApply(found -> checked(found.map(), of))
                 .thenCompose(_ ->
                     core.control(
@@ -105,7 +105,7 @@ public final class PrimaryClient implements Primary, AutoCloseable {
     call(
         of,
         core ->
-            core.topology()
+            core.connected()
                 .thenApply(found -> checked(found.map(), of))
                 .thenCompose(_ -> core.pull(request)),
         done,
