@@ -187,6 +187,11 @@ public final class Control implements Component {
     heartbeats.setWarming(isWarming);
   }
 
+  /** While it does, it calls itself slow, so that others lead and dispatch for it. */
+  public void setTurnsClientsAway(boolean does) {
+    heartbeats.setTurnsClientsAway(does);
+  }
+
   public void receive(int from, ControlMessage message) {
     ControlMachine control = replicas.control();
     Controller leading = controller();

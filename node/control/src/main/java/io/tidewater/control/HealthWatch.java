@@ -78,6 +78,8 @@ final class HealthWatch {
         Math.max(
             BAD_LINK_MICROS,
             TIMES_THE_MEDIAN * median(reports, report -> report.load().commitMicros()));
+    // A node calls itself slow while it turns clients away. If all do, none is a better choice.
+    boolean anyAdmitsClients = reports.values().stream().anyMatch(each -> !each.member().isSlow());
     Map<Integer, Health> verdicts = new TreeMap<>();
     for (int node : silent) {
       historyOf(node).awayUntilMillis = nowMillis + probationMillis();
@@ -104,7 +106,8 @@ final class HealthWatch {
       history.ailedAtMillis = ails ? nowMillis : history.ailedAtMillis;
       history.ailingMillis =
           Math.clamp(history.ailingMillis + (ails ? elapsed : -elapsed / 2), 0, downMillis);
-      Health health = judge(history, report, slow.contains(node), nowMillis);
+      boolean isSlow = slow.contains(node) || (anyAdmitsClients && report.member().isSlow());
+      Health health = judge(history, report, isSlow, nowMillis);
       history.failures += health == Health.FAILED && history.health != Health.FAILED ? 1 : 0;
       history.health = health;
       verdicts.put(node, health);

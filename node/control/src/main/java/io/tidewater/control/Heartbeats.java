@@ -45,6 +45,7 @@ final class Heartbeats {
   private boolean everLed;
   private boolean stopping;
   private boolean warming;
+  private boolean turnsClientsAway;
 
   Heartbeats(
       Platform platform,
@@ -106,6 +107,10 @@ final class Heartbeats {
 
   void setWarming(boolean isWarming) {
     warming = isWarming;
+  }
+
+  void setTurnsClientsAway(boolean does) {
+    turnsClientsAway = does;
   }
 
   /** Something waits for the leader, so find out soon whether it is still there. */
@@ -215,7 +220,7 @@ final class Heartbeats {
     last =
         new Heartbeat(
             book.clusterId(),
-            self,
+            self.withSlow(turnsClientsAway),
             boot,
             cache.version(),
             ClusterMap.FORMAT_MAX,

@@ -227,9 +227,10 @@ final class Life implements AutoCloseable {
       peers.tick();
       clients.tickLogSide();
       node.setWarming(warming);
+      node.setTurnsClientsAway(security.turnsClientsAway());
       node.logSide().tick();
       map = node.topology().map();
-      ready = node.ready();
+      ready = node.ready() && !security.hasExpired();
       cutOff = node.isCutOff();
       if (node.mayStop()) {
         loop.stop();

@@ -244,6 +244,11 @@ public final class Node implements Side {
     control.setWarming(isWarming);
   }
 
+  /** See {@link Control#setTurnsClientsAway}. */
+  public void setTurnsClientsAway(boolean does) {
+    control.setTurnsClientsAway(does);
+  }
+
   /** Caught up and serving. */
   public boolean ready() {
     return !stop.hasBegun() && control.ready() && !isCutOff();

@@ -34,7 +34,8 @@ public final class Security {
 
   private @Nullable TokenFile loaded;
   private List<Token> inForce = List.of();
-  private String lastProblem = "";
+  private volatile String lastProblem = "";
+  private volatile boolean expired;
 
   /** Others reach this node at {@code host}, which its certificate must name. */
   public Security(@Nullable Path tlsFolder, @Nullable Path tokensFile, String host)
@@ -79,6 +80,7 @@ public final class Security {
   public synchronized boolean reload() {
     if (tls != null) {
       tls.reload();
+      noteExpiry(tls.expiry());
     }
     TokenFile file = readTokens();
     peerLinks.closeUnless(this::objectionTo);
@@ -93,6 +95,26 @@ public final class Security {
     }
     inForce = latest;
     return true;
+  }
+
+  private void noteExpiry(Instant expiry) {
+    boolean isOver = Instant.now().isAfter(expiry);
+    if (isOver && !expired) {
+      LOG.error("The certificate ran out at {}, so new connections fail; renew it", expiry);
+    }
+    expired = isOver;
+  }
+
+  /** Whether the certificate had run out at the last {@link #reload}. */
+  public boolean hasExpired() {
+    return expired;
+  }
+
+  /**
+   * Whether clients that other nodes admit may fail here, for its certificate or its old tokens.
+   */
+  public boolean turnsClientsAway() {
+    return expired || !lastProblem.isEmpty();
   }
 
   /** A file that cannot be read changes nothing. */

@@ -27,6 +27,11 @@ class TokenFileTest {
     Files.writeString(file, "null\n");
     assertThat(security.reload()).isFalse();
     assertThat(security.tokens().bySecret(SECRET)).isNotNull();
+    assertThat(security.turnsClientsAway()).isTrue();
+
+    new TokenFile(SECRET, List.of(entry)).write(file);
+    security.reload();
+    assertThat(security.turnsClientsAway()).isFalse();
   }
 
   @Test
