@@ -122,6 +122,11 @@ final class Router implements Route.Picker {
   }
 
   @Override
+  public boolean isCutOff() {
+    return clusters.isCutOff();
+  }
+
+  @Override
   public boolean isProbe(HttpRequest head) {
     return PROBES.contains(head.uri());
   }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,6 +166,50 @@ class NginxTest {
           .singleElement()
           .satisfies(message -> assertThat(message.body()).isEqualTo("hello"));
     }
+  }
+
+  @Test
+  void aQueuesUrlAtTheClearPortIsInClear() {
+    String proxy = "http://" + inClear;
+    try (SqsClient sqs = SqsClients.of(proxy, "dev", token, UrlConnectionHttpClient.builder())) {
+      assertThat(sqs.createQueue(queue -> queue.queueName("local")).queueUrl())
+          .startsWith(proxy + "/");
+    }
+  }
+
+  @Test
+  void aPollsEndReachesItsNode() throws Exception {
+    try (HttpClient http = newHttpClient()) {
+      for (int i = 0; i < 6; i++) {
+        String name = "poll-" + i;
+        var poll = send(http, "/v1/leases", name, "{\"queue\":\"idle\"}");
+        Api.eventually(
+            () -> assertThat(send(http, "/v1/leases/end", name, "").join()).contains("true"));
+        assertThat(poll.join()).isEqualToIgnoringWhitespace("{\"jobs\":[]}");
+      }
+    }
+  }
+
+  @Test
+  void aLongPollRepliesBeforeNginxTakesItsNodeToHang() throws Exception {
+    assertThat(browser().post("/v1/leases", "{'queue':'idle','wait_ms':300000}").ok().get("jobs"))
+        .isEmpty();
+  }
+
+  private static CompletableFuture<String> send(
+      HttpClient http, String path, String poll, String body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(secure + path))
+            .headers(
+                "Authorization",
+                "Bearer " + token,
+                "Tidewater-Poll",
+                poll,
+                "Content-Type",
+                "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return http.sendAsync(request, BodyHandlers.ofString()).thenApply(reply -> reply.body());
   }
 
   private static String certificateShownTo(HttpRequest request) {

@@ -11,6 +11,7 @@ import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.Delivery;
 import io.tidewater.protocol.Limits;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +26,22 @@ final class LeasesApi {
 
   private static final String QUEUES = "tidewater-queues";
 
+  /** Short polls let a proxy tell a node that hangs from one that has no jobs. */
+  private static final String WAIT_MAX = "tidewater-poll-max-ms";
+
   private static final String WAITED = "tidewater-waited";
   private static final String PARTIAL = "tidewater-partial";
 
   private LeasesApi() {}
 
   static CompletableFuture<Response> lease(Call call) {
-    String said = call.request().header(QUEUES);
-    if (said != null && !said.matches("[1-9][0-9]{0,8}")) {
-      throw HttpError.invalid(QUEUES + " must be a positive number of at most 9 digits");
-    }
-    Integer queues = said == null ? null : Integer.valueOf(said);
+    Integer queues = numberIn(call, QUEUES);
+    long waitMillisMax =
+        Math.min(
+            WAIT_MILLIS_MAX,
+            Objects.requireNonNullElse(numberIn(call, WAIT_MAX), Integer.MAX_VALUE));
     return call.cluster()
-        .poll(call.request().json(in -> read(in, queues)), call.request())
+        .poll(call.request().json(in -> read(in, queues, waitMillisMax)), call.request())
         .thenCompose(leased -> {
           Response reply =
               reply(call.cluster(), leased.jobs(), call.request().replyRoomBytes())
@@ -46,6 +50,14 @@ final class LeasesApi {
               ? explain(call.cluster(), reply)
               : CompletableFuture.completedFuture(reply);
         });
+  }
+
+  private static @Nullable Integer numberIn(Call call, String header) {
+    String said = call.request().header(header);
+    if (said != null && !said.matches("[1-9][0-9]{0,8}")) {
+      throw HttpError.invalid(header + " must be a positive number of at most 9 digits");
+    }
+    return said == null ? null : Integer.valueOf(said);
   }
 
   /** The jobs may be at another cluster, or at a shard that is only cut off from this node. */
@@ -75,7 +87,7 @@ final class LeasesApi {
         .ifUndelivered(cluster.releaseOf(jobs));
   }
 
-  private static Cluster.Poll read(JsonInput in, @Nullable Integer queues) {
+  private static Cluster.Poll read(JsonInput in, @Nullable Integer queues, long waitMillisMax) {
     String queue = JobReader.DEFAULT_QUEUE;
     List<String> types = List.of();
     String worker = "";
@@ -102,7 +114,7 @@ final class LeasesApi {
         queue,
         types,
         (int) Math.min(max, JOBS_MAX),
-        Math.min(waitMillis, WAIT_MILLIS_MAX),
+        Math.min(waitMillis, waitMillisMax),
         leaseMillis,
         false,
         worker,

@@ -86,7 +86,12 @@ public final class Clusters implements AutoCloseable {
     return clock.getAsLong();
   }
 
-  /** Such a node can change nothing, and what it knows of policies may be out of date. */
+  /** Whether this node reaches a majority of no shard. */
+  public boolean isCutOff() {
+    return cutOff.getAsBoolean();
+  }
+
+  /** A cut-off node can change nothing, and what it knows of policies may be out of date. */
   public void refuseIfCutOff() {
     if (cutOff.getAsBoolean()) {
       throw new HttpError(503, "unavailable", CUT_OFF);

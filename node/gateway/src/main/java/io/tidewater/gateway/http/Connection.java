@@ -368,6 +368,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean sendReplies() {
     boolean sent = false;
     while (!writer.isMidReply() && !running.isEmpty() && running.element().response() != null) {
+      if (routes.isCutOff()) {
+        sendCallerAway();
+      }
       Exchange exchange = running.remove();
       writer.send(exchange, requireNonNull(exchange.response()));
       if (!exchange.keepsAlive()) {
@@ -379,6 +382,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.flush();
     }
     return sent;
+  }
+
+  /** A balancer such as a Kubernetes Service chooses another node only for a new connection. */
+  private void sendCallerAway() {
+    Exchange next = running.element();
+    if (requireNonNull(next.response()).status() == 503
+        && Proxied.asksForNoReplyIfCutOff(next.request.head())) {
+      var _ = channel.close();
+    }
+    if (running.getLast().keepsAlive()) {
+      running.getLast().makeLast();
+      stopReading();
+    }
   }
 
   /** Answers what is running, then sends the error and closes. */

@@ -103,7 +103,8 @@ public final class Request {
 
   /** The address by which the caller reached this server, such as {@code http://host:port}. */
   public String baseUrl() {
-    return (secure || Proxied.claimsTls(head) ? "https://" : "http://")
+    return Objects.requireNonNullElse(Proxied.schemeOf(head), secure ? "https" : "http")
+        + "://"
         + head.headers().get(HttpHeaderNames.HOST, "localhost");
   }
 

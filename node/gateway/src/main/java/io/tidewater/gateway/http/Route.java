@@ -47,6 +47,11 @@ public interface Route {
       return false;
     }
 
+    /** Whether this node can serve no job, so that callers should connect to another. */
+    default boolean isCutOff() {
+      return false;
+    }
+
     /** Whether it is answered past the limit on connections, lest a full node pass for dead. */
     default boolean isProbe(HttpRequest head) {
       return false;

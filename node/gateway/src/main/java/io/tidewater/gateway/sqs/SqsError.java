@@ -67,6 +67,10 @@ final class SqsError extends RuntimeException {
     };
   }
 
+  boolean isUnavailable() {
+    return status == 503;
+  }
+
   boolean isSendersFault() {
     return status < 500;
   }

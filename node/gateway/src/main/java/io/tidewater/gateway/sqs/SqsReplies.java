@@ -44,7 +44,15 @@ final class SqsReplies {
     };
   }
 
+  /** An SDK retries only a whole call, so one that another try may do better fails as a whole. */
   static Response batch(List<SqsInput> entries, List<Result> results) {
+    if (results.stream().noneMatch(Done.class::isInstance)) {
+      for (Result result : results) {
+        if (result instanceof Failed(var error) && error.isUnavailable()) {
+          return error.toResponse();
+        }
+      }
+    }
     List<JsonObject> successful = new ArrayList<>();
     List<JsonObject> failed = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {

@@ -90,6 +90,7 @@ paths:
       summary: Lease jobs, as soon as there is one
       parameters:
         - {name: Tidewater-Poll, in: header, description: A random name by which this wait can be ended, schema: {type: string}}
+        - {name: Tidewater-Poll-Max-Ms, in: header, description: A proxy's cap on wait_ms, schema: {type: integer, minimum: 1}}
         - {name: Tidewater-Queues, in: header, description: How many queues this process works on. Only for a named worker that extends all its leases, schema: {type: integer, minimum: 1}}
       requestBody:
         content:

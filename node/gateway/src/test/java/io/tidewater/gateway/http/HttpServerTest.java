@@ -61,6 +61,7 @@ class HttpServerTest {
   private final AtomicLong lastAnswerer = new AtomicLong();
   private final AtomicLong changesOfAnswerer = new AtomicLong();
   private boolean needsTokens;
+  private volatile boolean cutOff;
   private volatile long temporaryBytes = Long.MAX_VALUE;
   private HttpServer server;
   private InetSocketAddress address;
@@ -95,6 +96,11 @@ class HttpServerTest {
               public boolean needsTokens() {
                 return needsTokens;
               }
+
+              @Override
+              public boolean isCutOff() {
+                return cutOff;
+              }
             });
   }
 
@@ -127,6 +133,37 @@ class HttpServerTest {
     calls.take().answer("c");
     assertThat(List.of(client.reply().body(), client.reply().body(), client.reply().body()))
         .containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aCutOffNodeAnswersWhatIsRunningAndThenCloses() throws Exception {
+    start();
+    RawHttp client = connect().send(post("/enqueue", "a") + post("/enqueue", "b"));
+    List<Call> running = List.of(calls.take(), calls.take());
+    cutOff = true;
+    running.forEach(call -> call.answer(call.body()));
+    assertThat(List.of(client.reply().body(), client.reply().body())).containsExactly("a", "b");
+    assertThat(client.hasEnded()).isTrue();
+  }
+
+  @Test
+  void onlyACutOffNodeHangsUpOnAProxyThatAsksForItInPlaceOfA503() throws Exception {
+    start();
+    Response unavailable = new HttpError(503, "unavailable", "no leader").toResponse();
+    String request =
+        "POST /held HTTP/1.1\r\nHost: localhost\r\nTidewater-If-Cut-Off: close\r\n\r\n";
+    RawHttp proxy = connect().send(request);
+    calls.take().reply().complete(unavailable);
+    assertThat(proxy.reply().status()).isEqualTo(503);
+
+    cutOff = true;
+    proxy.send(request);
+    calls.take().reply().complete(unavailable);
+    assertThat(proxy.hasEnded()).isTrue();
+
+    RawHttp client = connect().send(post("/held", ""));
+    calls.take().reply().complete(unavailable);
+    assertThat(client.reply().status()).isEqualTo(503);
   }
 
   @Test
