@@ -1,5 +1,7 @@
 # The outbox
 
+[Receipts](outbox-receipts.md) have since replaced the claim, which remains only for upgrades.
+
 ## The problem
 
 The outbox was a Java sample that carried a type and a payload, at 1,400 rows/s and a median of 126 ms. It kept no order. It was exact only under a policy of `remember_ms` for a day, and only if a relay came back within that day.

@@ -10,6 +10,7 @@ import io.tidewater.protocol.Limits;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Origin;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.RowReceipt;
 import io.tidewater.protocol.TenantCount;
 import io.tidewater.protocol.TenantQuery;
 import io.tidewater.protocol.Topology;
@@ -237,6 +238,16 @@ public final class ClientCore {
     return shardCalls
         .ask(batch.hash(), (request, shard) -> new ShardRequest.FindBatch(request, shard, batch))
         .thenApply(page -> page.jobs().stream().findFirst());
+  }
+
+  /** Sends a {@link ShardRequest.ReleaseReceipts} to the shard that owns the hash. */
+  public CompletableFuture<ShardReply.ReceiptsReleased> releaseReceipts(
+      long hash, List<RowReceipt> receipts) {
+    return shardCalls.ask(
+        ShardReply.ReceiptsReleased.class,
+        hash,
+        Caller.PATIENT,
+        (request, shard) -> new ShardRequest.ReleaseReceipts(request, shard, receipts));
   }
 
   /** Gives an open batch its count. False if its final job is gone. */

@@ -3,7 +3,7 @@ package io.tidewater.cli;
 import io.tidewater.cli.outbox.Database;
 import io.tidewater.cli.outbox.OutboxMetrics;
 import io.tidewater.cli.outbox.OutboxRelay;
-import io.tidewater.cli.outbox.OutboxTables;
+import io.tidewater.cli.outbox.Schema;
 import io.tidewater.client.Tidewater;
 import io.tidewater.transport.Addresses;
 import java.io.IOException;
@@ -62,7 +62,7 @@ final class OutboxCommands {
 
     @Override
     void run(Database database) throws SQLException, IOException {
-      OutboxTables.create(database);
+      Schema.create(database);
       output.print(
           out -> out.writeStringProperty("function", "tidewater_enqueue"),
           "The function tidewater_enqueue(job jsonb) is ready.");

@@ -94,7 +94,7 @@ class MonitoringTest {
             .toList();
     api.post("/v1/jobs", "{'jobs':%s}", jobs).ok();
     List<String> wanted =
-        Pattern.compile("tidewater_\\w+")
+        Pattern.compile("tidewater_(?!outbox_)\\w+")
             .matcher(Files.readString(Path.of("../../deploy/alerts.yml")))
             .results()
             .map(match -> "\n" + match.group())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.cli.LocalCluster;
 import io.tidewater.cli.Main;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** A database after {@code tidewater outbox init}, and the relays that a test starts on it. */
 final class Outbox implements AutoCloseable {
@@ -72,6 +74,20 @@ final class Outbox implements AutoCloseable {
             CREATE TRIGGER hold BEFORE DELETE ON tidewater_outbox EXECUTE FUNCTION hold()
             """);
     return blocker;
+  }
+
+  /** As if {@code init} were that of release 0.5.0, or the cluster's format were held. */
+  void keepToClaims() throws SQLException {
+    postgres.execute("DROP TABLE tidewater_outbox_receipts");
+  }
+
+  /** The relay's metrics that the sample alerts use, each as it begins a line. */
+  static List<String> metricsOfAlerts() throws IOException {
+    return Pattern.compile("tidewater_outbox_\\w+")
+        .matcher(Files.readString(Path.of("../../deploy/alerts.yml")))
+        .results()
+        .map(match -> "\n" + match.group())
+        .toList();
   }
 
   void awaitRows(int count) throws InterruptedException {

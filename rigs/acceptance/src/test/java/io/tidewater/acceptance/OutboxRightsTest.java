@@ -13,6 +13,7 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The outbox while its token's rights change. */
 class OutboxRightsTest {
@@ -29,13 +30,7 @@ class OutboxRightsTest {
   void aRowThatIsSentAgainWhileTheRightIsMissingMakesOneJob(@TempDir Path directory)
       throws Exception {
     letRelayProduce("q", directory);
-    var settings =
-        new LocalCluster.Settings(directory)
-            .nodes(1)
-            .secure(true)
-            .memoryBytes(512 << 20)
-            .quotaBytes(300 << 20);
-    try (LocalCluster cluster = LocalCluster.start(settings)) {
+    try (LocalCluster cluster = startCluster(directory)) {
       Path authority = requireNonNull(cluster.access().authority());
       String[] access = {"--token", RELAY, "--tls-ca", authority.toString()};
       Api api = apiOf(cluster, authority, DEV);
@@ -63,6 +58,62 @@ class OutboxRightsTest {
       assertThat(api.get("/v1/waiting?queue=q").ok().get("jobs").findValuesAsString("type"))
           .containsExactly("later");
     }
+  }
+
+  @Test
+  void aRelayWithAnotherTokenMakesNoSecondJob(@TempDir Path directory) throws Exception {
+    takeOverWithAnotherToken(directory);
+  }
+
+  @Test
+  @ExpectedToFail(value = "outbox-claims-rest-on-marks", withExceptions = AssertionError.class)
+  void norDoesItBeforeReceiptsAreInUse(@TempDir Path directory) throws Exception {
+    outbox.keepToClaims();
+    takeOverWithAnotherToken(directory);
+  }
+
+  @Test
+  void aRelayThatLacksARightGivesWayToOneThatHasIt(@TempDir Path directory) throws Exception {
+    letRelayProduce("other", directory);
+    try (LocalCluster cluster = startCluster(directory)) {
+      Program lacking = startRelay(cluster, RELAY);
+      outbox.commit("{'queue':'q','type':'t'}");
+      Api.eventually(() -> assertThat(lacking.text()).contains("no produce right"));
+      startRelay(cluster, DEV);
+      outbox.awaitRows(0);
+    }
+  }
+
+  private void takeOverWithAnotherToken(Path directory) throws Exception {
+    letRelayProduce("q", directory);
+    try (LocalCluster cluster = startCluster(directory)) {
+      Api api = apiOf(cluster, requireNonNull(cluster.access().authority()), DEV);
+      Program first = startRelay(cluster, RELAY);
+      try (Connection _ = outbox.holdDeletions()) {
+        outbox.commit("{'queue':'q','type':'t'}");
+        api.report(api.lease("q", 1).getFirst(), "complete", "");
+        first.process().destroyForcibly().waitFor();
+        outbox.postgres.crash();
+      }
+      outbox.postgres.start();
+      startRelay(cluster, DEV);
+      outbox.awaitRows(0);
+      assertThat(api.get("/v1/waiting?queue=q").ok().get("jobs")).isEmpty();
+    }
+  }
+
+  private Program startRelay(LocalCluster cluster, String token) throws Exception {
+    Path authority = requireNonNull(cluster.access().authority());
+    return outbox.startRelay(cluster, "--token", token, "--tls-ca", authority.toString());
+  }
+
+  private static LocalCluster startCluster(Path directory) throws Exception {
+    return LocalCluster.start(
+        new LocalCluster.Settings(directory)
+            .nodes(1)
+            .secure(true)
+            .memoryBytes(512 << 20)
+            .quotaBytes(300 << 20));
   }
 
   private static void letRelayProduce(String queue, Path directory) throws Exception {

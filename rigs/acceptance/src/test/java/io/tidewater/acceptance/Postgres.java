@@ -64,6 +64,19 @@ final class Postgres implements AutoCloseable {
     }
   }
 
+  void execute(String sql) throws SQLException {
+    try (Connection connection = connect()) {
+      connection.createStatement().execute(sql);
+    }
+  }
+
+  /** Gives its port. */
+  int askForNoPassword() throws IOException, InterruptedException {
+    Files.writeString(folder.resolve("data/pg_hba.conf"), "host all all 127.0.0.1/32 trust");
+    run("pg_ctl restart -D data -l log");
+    return port;
+  }
+
   void start() throws IOException, InterruptedException {
     run("pg_ctl start -D data -l log");
   }

@@ -3,7 +3,6 @@ package io.tidewater.cli.outbox;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLDecoder;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 
 /**
@@ -39,6 +39,9 @@ public final class Database {
   private final String url;
   private final Properties properties;
 
+  /** The driver would send it as it connects, which a pooler refuses. */
+  private final @Nullable String schema;
+
   /**
    * Takes a URL in the form of libpq or of JDBC.
    *
@@ -65,14 +68,37 @@ public final class Database {
       throw new IllegalArgumentException(MALFORMED);
     }
     properties = DriverParameters.of(parsed, environment);
+    schema = (String) properties.remove("currentSchema");
     properties.putIfAbsent("ApplicationName", "tidewater outbox");
     properties.putIfAbsent("socketTimeout", "60");
     // An error's detail may quote a payload.
     properties.putIfAbsent("logServerErrorDetail", "false");
   }
 
-  Connection connect() throws SQLException {
-    return Objects.requireNonNull(new Driver().connect(url, properties));
+  /** It has no setting yet, not even {@linkplain #useSchema the schema}. */
+  Sql connect() throws SQLException {
+    return new Sql(Objects.requireNonNull(new Driver().connect(url, properties)));
+  }
+
+  /** In the outbox's schema. It leaves nothing behind, so any pooler will do. */
+  Sql beginTransaction() throws SQLException {
+    Sql sql = connect();
+    try {
+      sql.connection().setAutoCommit(false);
+      useSchema(sql);
+      return sql;
+    } catch (SQLException e) {
+      sql.close();
+      throw e;
+    }
+  }
+
+  /** For the transaction if one is open, and else for the session. */
+  void useSchema(Sql sql) throws SQLException {
+    if (schema != null) {
+      boolean isLocal = !sql.connection().getAutoCommit();
+      sql.execute("SELECT set_config('search_path', ?, ?)", schema, isLocal);
+    }
   }
 
   /** Such a URL seems to have no path, and a host follows the {@code @}. */

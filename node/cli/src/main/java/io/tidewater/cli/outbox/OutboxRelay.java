@@ -1,54 +1,61 @@
 package io.tidewater.cli.outbox;
 
-import io.tidewater.cli.outbox.OutboxTables.Claim;
 import io.tidewater.client.Tidewater;
-import io.tidewater.protocol.Origin;
-import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
- * Makes one job of each committed row. It numbers some rows in a claim, commits that, sends them
- * and deletes them. After any fault, whichever relay has the lock sends the open claim again under
- * the same numbers, which shards remember. journal/outbox.md has the reasons.
+ * Makes one job of each committed row. It takes the outbox's lock only while it can reach the
+ * cluster, and has a {@link Turn} until it fails or gives way.
  */
 public final class OutboxRelay {
-  /** It polls because NOTIFY makes the application's commits take turns at one lock. */
-  private static final Duration POLL = Duration.ofMillis(10);
+  private static final Duration LOCK_POLL = Duration.ofMillis(200);
 
-  private static final Duration RETRY = Duration.ofMillis(500);
-  private static final Duration QUEUE_HOLD = Duration.ofSeconds(1);
-  private static final Duration WARNING_GAP = Duration.ofSeconds(30);
+  /** Long enough for a relay that stands by to take the lock, even one of release 0.5.0. */
+  private static final Duration REST = Duration.ofMillis(600);
 
   /** SQL states of a wrong password, database, right or schema, which no retry mends. */
   private static final Set<String> LASTING_ERRORS = Set.of("28", "3D", "42");
 
+  /** PgBouncer gives all of its refusals this state, so only their words tell them apart. */
+  private static final String OF_POOLER = "08P01";
+
+  private static final Pattern LASTING_REFUSAL =
+      Pattern.compile(
+          "no such (database|user)|authentication failed|unsupported startup parameter"
+              + "|statement pooling");
+
+  /** What outlasts a turn. */
+  record Parts(
+      Tidewater client,
+      ClusterContact contact,
+      Claims claims,
+      HeldQueues held,
+      Notes notes,
+      AtomicLong relayed) {}
+
   private final Database database;
-  private final Tidewater client;
-  private final Consumer<String> notes;
-
-  /** New for each process, so no serial is used twice even if the database goes back in time. */
-  private final long sender = Origin.lastingSender(new SecureRandom().nextLong());
-
-  private final Map<String, Long> heldUntilNanosByQueue = new HashMap<>();
-  private final AtomicLong relayed = new AtomicLong();
-  private long nextSerial = 1;
-  private long warnAtNanos = System.nanoTime();
+  private final Parts parts;
   private volatile boolean isActive;
 
   /**
    * @param notes takes lines for the operator
    */
   public OutboxRelay(Database database, Tidewater client, Consumer<String> notes) {
-    this.notes = notes;
     this.database = database;
-    this.client = client;
+    parts =
+        new Parts(
+            client,
+            new ClusterContact(client),
+            new Claims(),
+            new HeldQueues(),
+            new Notes(notes),
+            new AtomicLong());
   }
 
   /**
@@ -58,20 +65,22 @@ public final class OutboxRelay {
    */
   public void run() throws SQLException, InterruptedException {
     while (true) {
-      try (var tables = new OutboxTables(database)) {
-        tables.prepareToRelay();
-        awaitLock(tables);
-        relay(tables);
+      try (var session = RelaySession.open(database)) {
+        Claims.mendTable(session.sql());
+        awaitLock(session);
+        isActive = true;
+        parts.notes().say("Relaying the outbox");
+        new Turn(session, parts).run();
+        parts.notes().say("Some rows make no progress, so this relay gives way to any other");
       } catch (SQLException e) {
-        if (LASTING_ERRORS.contains(
-            Objects.requireNonNullElse(e.getSQLState(), "--").substring(0, 2))) {
+        if (isLasting(e)) {
           throw e;
         }
-        warn("PostgreSQL has failed, and is tried again: " + e.getMessage());
+        parts.notes().warn("PostgreSQL has failed, and is tried again", messageOf(e));
       } finally {
         isActive = false;
       }
-      Thread.sleep(RETRY);
+      Thread.sleep(REST);
     }
   }
 
@@ -80,75 +89,36 @@ public final class OutboxRelay {
   }
 
   long relayed() {
-    return relayed.get();
+    return parts.relayed().get();
   }
 
-  private void awaitLock(OutboxTables tables) throws SQLException, InterruptedException {
-    for (int tries = 0; !tables.tryLock(); tries++) {
-      if (tries == 0) {
-        notes.accept("Another relay is at work, so this one stands by");
-      }
-      Thread.sleep(RETRY);
-    }
-    isActive = true;
-    notes.accept("Relaying the outbox");
-  }
-
-  private void relay(OutboxTables tables) throws SQLException, InterruptedException {
-    Claim open = tables.openClaim();
-    if (open != null) {
-      settle(tables, open);
-    }
-    while (!Thread.interrupted()) {
-      long began = System.nanoTime();
-      heldUntilNanosByQueue.values().removeIf(until -> until - began < 0);
-      long firstSerial = nextSerial;
-      // A claim whose reply is lost may have been committed.
-      nextSerial += OutboxTables.serialsPerClaim();
-      Claim claim = tables.claim(sender, firstSerial, heldUntilNanosByQueue.keySet());
-      nextSerial = firstSerial + (claim == null ? 0 : claim.places().length);
-      if (claim != null) {
-        settle(tables, claim);
-      } else {
-        // A search that passes many held rows must not take up the database's time.
-        long searchNanos = Math.min(System.nanoTime() - began, RETRY.toNanos());
-        Thread.sleep(Duration.ofNanos(Math.max(POLL.toNanos(), 2 * searchNanos)));
-      }
-    }
-    throw new InterruptedException();
-  }
-
-  private void settle(OutboxTables tables, Claim claim) throws SQLException, InterruptedException {
+  private void awaitLock(RelaySession session) throws SQLException, InterruptedException {
+    boolean hasTold = false;
     while (true) {
-      var sending = new ClaimSending(claim, tables.rowsOf(claim));
-      String trouble = sending.send(client, tables);
-      if (trouble == null) {
-        tables.settle(sending.saved(), sending.reasonsByPlace());
-        note(sending);
+      session.check();
+      if (parts.contact().recent() == null) {
+        String silence = parts.contact().silence();
+        if (silence != null) {
+          parts.notes().warn("The cluster is out of reach, so this relay waits", silence);
+        }
+      } else if (session.tryLock()) {
         return;
+      } else if (!hasTold) {
+        hasTold = true;
+        parts.notes().say("Another relay is at work, so this one stands by");
       }
-      warn("The cluster has not confirmed some rows, which are sent again: " + trouble);
-      Thread.sleep(RETRY);
+      Thread.sleep(LOCK_POLL);
     }
   }
 
-  private void note(ClaimSending sending) {
-    relayed.addAndGet(sending.saved().size());
-    if (!sending.reasonsByPlace().isEmpty()) {
-      warn("Invalid rows were moved to the table tidewater_outbox_invalid");
-    }
-    sending
-        .refusalsByQueue()
-        .forEach((queue, refusal) -> {
-          heldUntilNanosByQueue.put(queue, System.nanoTime() + QUEUE_HOLD.toNanos());
-          warn("The rows of a queue wait: " + refusal);
-        });
+  private static boolean isLasting(SQLException e) {
+    String state = Objects.requireNonNullElse(e.getSQLState(), "--");
+    return LASTING_ERRORS.contains(state.substring(0, 2))
+        || state.equals(RelaySession.UNSUITABLE)
+        || (state.equals(OF_POOLER) && LASTING_REFUSAL.matcher(messageOf(e)).find());
   }
 
-  private void warn(String text) {
-    if (System.nanoTime() - warnAtNanos >= 0) {
-      warnAtNanos = System.nanoTime() + WARNING_GAP.toNanos();
-      notes.accept(text);
-    }
+  private static String messageOf(SQLException e) {
+    return String.valueOf(e.getMessage());
   }
 }
