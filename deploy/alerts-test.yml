@@ -320,3 +320,27 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="TidewaterLogNotRead",severity="warning"}', value: 1}
+
+  - name: an outbox falls behind, and then loses its database
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",instance="a"}', values: 1x30}
+      - {series: 'up{job="tidewater-outbox",instance="r"}', values: 1x30}
+      - {series: 'up{job="tidewater-outbox",instance="s"}', values: 1x30}
+      - {series: 'tidewater_outbox_active{job="tidewater-outbox",instance="r"}', values: 1x20 0x9}
+      - {series: 'tidewater_outbox_active{job="tidewater-outbox",instance="s"}', values: 0x30}
+      - {series: 'tidewater_outbox_database_up{job="tidewater-outbox",instance="r"}', values: 1x20 0x9}
+      - {series: 'tidewater_outbox_lag_seconds{job="tidewater-outbox",instance="r"}', values: 0x10 90x9 stale}
+      - {series: 'tidewater_outbox_invalid_rows{job="tidewater-outbox",instance="r"}', values: 0x10 3x9 stale}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="TidewaterOutboxLagging",severity="critical"}', value: 1}
+          - {labels: '{alertname="TidewaterOutboxInvalidRows",severity="warning"}', value: 1}
+      - expr: *firing
+        eval_time: 27m
+        exp_samples:
+          - {labels: '{alertname="TidewaterOutboxNotRelayed",severity="critical"}', value: 1}
+          - {labels: '{alertname="TidewaterOutboxDatabaseDown",severity="warning"}', value: 1}

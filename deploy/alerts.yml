@@ -154,3 +154,38 @@ groups:
         annotations:
           summary: "The log of {{ $labels.instance }} is not being read, so audit lines may be lost"
           runbook: docs/operating/runbooks.md#tidewaterlognotread
+
+  # Scrape the relays of each outbox under a job of their own, whose name starts with "tidewater-outbox".
+  - name: tidewater-outbox
+    rules:
+      - alert: TidewaterOutboxLagging
+        expr: max by (job) (tidewater_outbox_lag_seconds) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A row of {{ $labels.job }} has waited for {{ $value | humanizeDuration }}"
+          runbook: docs/operating/runbooks.md#tidewateroutboxlagging
+
+      - alert: TidewaterOutboxNotRelayed
+        expr: max by (job) (up{job=~"tidewater-outbox.*"}) unless max by (job) (tidewater_outbox_active) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No relay of {{ $labels.job }} is at work"
+          runbook: docs/operating/runbooks.md#tidewateroutboxnotrelayed
+
+      - alert: TidewaterOutboxDatabaseDown
+        expr: tidewater_outbox_database_up == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "PostgreSQL does not answer {{ $labels.instance }}"
+          runbook: docs/operating/runbooks.md#tidewateroutboxdatabasedown
+
+      - alert: TidewaterOutboxInvalidRows
+        expr: max by (job) (tidewater_outbox_invalid_rows) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} rows of {{ $labels.job }} were set aside, and made no job"
+          runbook: docs/operating/runbooks.md#tidewateroutboxinvalidrows
