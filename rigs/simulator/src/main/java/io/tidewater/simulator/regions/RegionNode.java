@@ -2,7 +2,9 @@ package io.tidewater.simulator.regions;
 
 import io.tidewater.client.core.ClientCore;
 import io.tidewater.client.core.Dialer;
+import io.tidewater.log.mirror.Ask;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.message.ShardReply;
@@ -49,9 +51,18 @@ final class RegionNode implements Program {
     return pulledBytes;
   }
 
-  /** So that one of the standby's shards falls behind the others. */
+  /**
+   * So that one of the standby's shards falls behind the others. It still hears that it is to
+   * split.
+   */
   void withholdPagesOfFirstShard() {
-    ignore(message -> message instanceof ShardRequest.Pull pull && pull.firstHash() == 0);
+    ignore(message ->
+        message instanceof ShardRequest.Pull pull && pull.firstHash() == 0 && !isTooWide(pull));
+  }
+
+  private boolean isTooWide(ShardRequest.Pull pull) {
+    ClusterMap.Shard owner = node.topology().shardOf(pull.firstHash());
+    return owner != null && Ask.CODEC.decode(pull.ask()).lastHash() > owner.lastHash();
   }
 
   /** In place of those that it ignored before. */
