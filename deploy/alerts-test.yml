@@ -78,6 +78,34 @@ tests:
           - {labels: '{alertname="TidewaterNodeDown",severity="warning"}', value: 2}
           - {labels: '{alertname="TidewaterClusterDown",severity="critical"}', value: 1}
 
+  - name: a primary loses a node and a shard, goes down and leaves discovery, while its standby is well
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidewater",cluster="primary",instance="a"}', values: 1x9 0x9 stale}
+      - {series: 'tidewater_ready{cluster="primary",instance="a"}', values: 1x9 stale}
+      - {series: 'tidewater_cluster_nodes{cluster="primary",instance="a"}', values: 2x9 stale}
+      - {series: 'tidewater_cluster_shards{cluster="primary",instance="a"}', values: 1x9 stale}
+      - {series: 'tidewater_replicas_leading{cluster="primary",instance="a"}', values: 1x9 stale}
+      - {series: 'up{job="tidewater",cluster="standby",instance="b"}', values: 1x30}
+      - {series: 'tidewater_ready{cluster="standby",instance="b"}', values: 1x30}
+      - {series: 'tidewater_cluster_shards{cluster="standby",instance="b"}', values: 1x30}
+      - {series: 'tidewater_replicas_leading{cluster="standby",instance="b"}', values: 2x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNodeMissing",severity="critical"}', value: 1}
+          - {labels: '{alertname="TidewaterShardMissing",severity="critical"}', value: 1}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNodeDown",severity="warning"}', value: 1}
+          - {labels: '{alertname="TidewaterClusterDown",severity="critical"}', value: 1}
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="TidewaterClusterDown",severity="critical"}', value: 1}
+
   - name: every node is up, and none is ready
     interval: 1m
     input_series:

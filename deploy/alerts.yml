@@ -1,10 +1,19 @@
 # Sample Prometheus rules. They assume that every node is scraped under job="tidewater".
+# Give the targets of each cluster, such as a primary and its standby, their own value of a label `cluster`.
 # docs/operating/runbooks.md says what to do about each alert.
 groups:
   - name: tidewater
     rules:
+      # The second part is for a cluster whose targets have all left discovery while another's remain.
       - alert: TidewaterClusterDown
-        expr: absent(up{job="tidewater"} == 1) or max(tidewater_ready) == 0
+        expr: >
+          max by (cluster) (up{job="tidewater"}) == 0
+          or (
+            max by (cluster) (max_over_time(up{job="tidewater",cluster!=""}[1d]))
+            unless max by (cluster) (up{job="tidewater"})
+          )
+          or max by (cluster) (tidewater_ready) == 0
+          or absent(up{job="tidewater"})
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -14,8 +23,8 @@ groups:
       # If no node is left to say how many there should be, the last day's most stands in.
       - alert: TidewaterNodeMissing
         expr: >
-          (max(tidewater_cluster_nodes) or max_over_time(count(up{job="tidewater"})[1d:1m]))
-          - count(up{job="tidewater"}) > 0
+          (max by (cluster) (tidewater_cluster_nodes) or max_over_time(count by (cluster) (up{job="tidewater"})[1d:1m]))
+          - count by (cluster) (up{job="tidewater"}) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -40,7 +49,7 @@ groups:
 
       # A shard whose every copy is down cannot report itself. The control group has a leader too.
       - alert: TidewaterShardMissing
-        expr: max(tidewater_cluster_shards) + 1 - sum(tidewater_replicas_leading) > 0
+        expr: max by (cluster) (tidewater_cluster_shards) + 1 - sum by (cluster) (tidewater_replicas_leading) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
