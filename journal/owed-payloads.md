@@ -144,7 +144,7 @@ B's recovery is the weak phase now. It read 57 MB/s, as the log was bypassing th
 ## What is not done
 
 - **A debtor that leads has not been timed under load.** Each of its reads is a request to a holder, which reads the jobs singly, without [the passes in log order](write-once.md#draining). On a cold disk that drains more slowly.
-- **A repeat of an ID of over 48 bytes,** at a debtor that leads, is answered `unknown` until `Repair` has fetched the record, and is logged as damage.
+- **An ID of over 48 bytes** was overlooked at a debtor that leads. That was worse than it seemed, and [is fixed](bugs/search-by-id-overlooked-owed-records.md).
 - **After both holders are lost,** `Repair` gives up about 5,000 payloads a second, by its constants, and the empty replicas wait for that. A debt of millions would take many minutes.
 - **Owing begins [after the disk has slowed down](owing-early.md),** and also on starved machines whose disks are idle.
 - **A stall of an hour has not been run.** `DebtTest` holds a debt for a simulated minute.

@@ -13,14 +13,9 @@ That has a price. A part that completed during the backup runs again if it is se
 
 Keeping the end of every remembered part was turned down, as an outage of the standby would then fill the primary's disk.
 
-**Open.** The batch still awaits a part of the lag that these leave uncounted:
-
-- One that died, while its letter holds its ID. Redrive it. If the letter was deleted, or an SQS policy moved the part, send it again once `remember_ms` has passed.
-- One whose remembered ID came by a merge, such as of the old primary's last backup. So send the lag's work again before that merge.
-- One that is sent again while the disk is full. Send it once more.
-
-Only the first has been run.
+**What that left.** A part that died within the lag while its letter held its ID, one whose remembered ID came by a merge, and one that was sent again while the disk was full.
+A promoted cluster's final jobs now make a [roll call](../roll-calls.md), which needs no resend and no room. The duplicate of any part that has ended prompts another, which goes by the `Lineage` of a merged ID.
 
 A backup has since become [one of a cut](../backup-at-a-cut.md), which keeps those IDs and no longer has that price.
 
-**Tests.** The three of `StandbyTest` that begin `aRememberedPart`. The one with a death is expected to fail.
+**Tests.** The three of `StandbyTest` that begin `aRememberedPart`.

@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.Operation;
 import io.tidewater.client.core.SweepCursor.Mark;
 import io.tidewater.client.core.SweepCursor.Position;
 import io.tidewater.protocol.ClusterMap;
@@ -188,13 +189,14 @@ final class Sweeps {
               .filter(key -> key.hash() >= position.hash() && key.hash() <= lastHash)
               .toList();
       // No keys would mean every job, which a cursor from another sweep must not bring about.
+      // A purged part must know whether its final job is among the keys, whichever shard has that.
       Selection part =
           new Selection(
               all.queue(),
               all.type(),
               all.fromMillis(),
               all.toMillis(),
-              own.isEmpty() ? keys : own,
+              own.isEmpty() || sweep.operation() == Operation.PURGE ? keys : own,
               all.salvagedFromMillis(),
               all.tenant(),
               all.batch());

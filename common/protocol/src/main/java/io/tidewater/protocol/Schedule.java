@@ -59,7 +59,7 @@ public record Schedule(String cron, String zone, long everyMillis, NewJob job) {
       return "a schedule's job takes no parts, as nobody would get its handle";
     }
     if (!job.id().isEmpty() || job.dueAtMillis() != 0 || job.runsAgain()) {
-      return "a schedule's job takes no id, due_at_ms or if_running, as each tick makes its own";
+      return "a schedule's job takes no id, batch, due_at_ms or if_running, as each tick makes its own";
     }
     if (job.plainBytes() != 0 || job.payload().length > PAYLOAD_BYTES_MAX) {
       return "a schedule's payload must be at most " + PAYLOAD_BYTES_MAX + " bytes, uncompressed";

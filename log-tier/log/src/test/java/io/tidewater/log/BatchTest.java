@@ -125,7 +125,8 @@ class BatchTest {
     cluster.complete(PartId.of(batch, 1));
     assertThat(progress("f")).isEqualTo(new Progress(3, 2, 0, 1));
     cluster.redrive("f");
-    assertThat(progress("f")).isEqualTo(new Progress(3, 2, 0, 0));
+    assertThat(progress("f")).isEqualTo(new Progress(3, 2, 0, 1));
+    cluster.world.runFor(30_000);
     assertThat(show("f").state()).isEqualTo(State.AWAITING);
     cluster.complete(add(batch, 2));
     assertThat(show("f").state()).isEqualTo(State.WAITING);
@@ -274,6 +275,18 @@ class BatchTest {
 
     cutPower();
     isCut[0] = false;
+    user.show("f");
+
+    assertThat(show("f").state()).isEqualTo(State.WAITING);
+  }
+
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(ints = {0, 3, 8, 11, 14})
+  void aFinalJobIsDueWithinASecondOfAFailoverThatFollowsItsLastPart(int millis) {
+    cluster.complete(add(open("f", Awaits.of(1)), 0));
+    cluster.world.runFor(millis);
+    cluster.host(1).crash();
+
     user.show("f");
 
     assertThat(show("f").state()).isEqualTo(State.WAITING);

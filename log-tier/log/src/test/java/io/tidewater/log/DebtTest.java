@@ -3,7 +3,10 @@ package io.tidewater.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.EnqueueResult;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Outcome;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +153,27 @@ class DebtTest {
     assertThat(on(3).copiesOwed()).isGreaterThan(JOBS / 2);
     assertThat(on(3).trouble()).doesNotContain("damaged");
     awaitPaid(3);
+  }
+
+  @Test
+  void aDebtorThatLeadsKnowsTheLongIdsOfWhatItOwes() {
+    String prefix = "an-id-that-is-longer-than-any-that-the-index-has-room-for-";
+    haveASlowSpell("second-");
+    cluster.enqueueBacklog(prefix, 600);
+    var user = new ShardUser(cluster);
+    user.run(prefix + 100, Outcome.Action.FAIL_PERMANENTLY);
+    cluster.enqueueBacklog("later-", 1_000);
+    makeTheDebtorLead();
+
+    assertThat(cluster.enqueue(prefix + 101)).isEqualTo(EnqueueResult.Status.DUPLICATE);
+    assertThat(on(3).trouble()).doesNotContain("damaged");
+    assertThat(user.edit(prefix + 100, "new", 0)).isEqualTo(EnqueueResult.Status.SAVED);
+    cluster.complete(prefix + 100);
+    user.sweep(Operation.REDRIVE, ShardUser.ALL);
+
+    assertThat(user.show(prefix + 100).state())
+        .as("the replaced payload")
+        .isEqualTo(JobView.State.DEAD);
   }
 
   @Test

@@ -7,9 +7,11 @@ import io.tidewater.log.copy.LogMessage.FinishQuery;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.JobView;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.OrderedId;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.world.Host;
 import java.io.IOException;
@@ -65,6 +67,19 @@ class LostFinishesTest {
     assertThat(user.enqueue("doc", "second")).isEqualTo(EnqueueResult.Status.SAVED);
     awaitSalvage();
     assertThat(cluster.lookUp("doc")).map(ShardUser::payloadOf).containsExactly("second");
+  }
+
+  @Test
+  void aPartWhoseCountWasLostRunsAgain() {
+    var batches = new BatchUser(cluster);
+    String part = batches.send(batches.open("f", 1, Awaits.After.COMPLETED), 0);
+    leaveNodeThreeBehind();
+    batches.passes = _ -> false;
+    cluster.complete(part);
+    acceptLoss();
+    awaitSalvage();
+
+    assertThat(user.show(part).state()).isEqualTo(JobView.State.WAITING);
   }
 
   @ParameterizedTest(name = "spilled: {0}")

@@ -15,7 +15,8 @@ import picocli.CommandLine.Parameters;
     description = "`enqueue --parts` starts one. `job list`, `dead` and `purge` take --batch.",
     subcommands = {BatchCommands.Show.class, BatchCommands.Close.class})
 final class BatchCommands {
-  private static final String GONE = "this batch's final job has finished, or was removed";
+  private static final String GONE =
+      "this batch's final job has finished, or was removed; `job show ID` says which, if its policy keeps finished jobs";
 
   static void addRows(Table table, Job job) {
     PartId id = PartId.parse(job.id());

@@ -4,6 +4,9 @@ import io.tidewater.client.BulkOperation;
 import io.tidewater.client.Tidewater;
 import io.tidewater.gateway.cluster.UnknownQueues;
 import io.tidewater.protocol.Operation;
+import io.tidewater.protocol.Selection;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -42,23 +45,31 @@ abstract class BulkCommand extends ClientCommand {
     if (selection.spansEveryQueue() && !all) {
       throw UserError.misuse("say which jobs, with --queue or --key, or --all for every queue");
     }
-    BulkOperation bulk =
-        client.admin().async().bulk(operation, selection.toSelection()).dryRun(dryRun);
-    if (rate != null) {
-      bulk = bulk.rate(rate);
+    List<Selection> selections =
+        operation == Operation.REDRIVE
+            ? BatchTree.withInnerBatches(client.admin(), selection.toSelection())
+            : List.of(selection.toSelection());
+    List<BulkOperation> bulks = new ArrayList<>();
+    for (Selection each : selections) {
+      BulkOperation bulk = client.admin().async().bulk(operation, each).dryRun(dryRun);
+      bulks.add(rate == null ? bulk : bulk.rate(rate));
     }
-    carryOut(bulk);
+    carryOut(bulks);
     String queue = selection.toSelection().queue();
     boolean removes = operation == Operation.PURGE || operation == Operation.DELETE_DEAD;
     if (removes
-        && bulk.count() == 0
+        && countOf(bulks) == 0
         && UnknownQueues.includes(client.admin().async(), queue).join()) {
       throw new UserError(UnknownQueues.describe(queue));
     }
     return true;
   }
 
-  private void carryOut(BulkOperation bulk) {
+  private static long countOf(List<BulkOperation> bulks) {
+    return bulks.stream().mapToLong(BulkOperation::count).sum();
+  }
+
+  private void carryOut(List<BulkOperation> bulks) {
     AtomicBoolean stopped = new AtomicBoolean();
     CompletableFuture<Void> reported = new CompletableFuture<>();
     Runtime.getRuntime()
@@ -66,38 +77,39 @@ abstract class BulkCommand extends ClientCommand {
             new Thread(() -> {
               if (!reported.isDone()) {
                 stopped.set(true);
-                bulk.stop();
+                bulks.forEach(BulkOperation::stop);
                 reported.completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
               }
             }));
     boolean ended = false;
-    try (var _ = new Progress(dryRun ? "counted" : verb, bulk::count)) {
-      bulk.run();
+    try (var _ = new Progress(dryRun ? "counted" : verb, () -> countOf(bulks))) {
+      bulks.stream().takeWhile(_ -> !stopped.get()).forEach(BulkOperation::run);
       ended = true;
     } finally {
       boolean whole = ended && !stopped.get();
+      long skipped = bulks.stream().mapToLong(BulkOperation::skipped).sum();
       output.print(
           json -> {
-            json.writeNumberProperty(verb, bulk.count())
+            json.writeNumberProperty(verb, countOf(bulks))
                 .writeBooleanProperty("dry_run", dryRun)
                 .writeBooleanProperty("finished", whole);
-            if (bulk.skipped() > 0) {
-              json.writeNumberProperty("skipped", bulk.skipped());
+            if (skipped > 0) {
+              json.writeNumberProperty("skipped", skipped);
             }
           },
           String.format(
               Locale.ROOT,
               "%,d %s%s%s%s",
-              bulk.count(),
+              countOf(bulks),
               dryRun ? "would be " : "",
               verb,
               whole ? "" : " before it stopped",
-              bulk.skipped() == 0
+              skipped == 0
                   ? ""
                   : String.format(
                       Locale.ROOT,
                       "; %,d skipped, as the ID is in use, or the job was or may have been replaced or completed",
-                      bulk.skipped())));
+                      skipped)));
       reported.complete(null);
     }
   }

@@ -32,7 +32,8 @@ final class DeadCommands {
       header = "Run dead letters again, from attempt 1.",
       description =
           "One whose ID is in use, or whose payload was replaced, stays dead. A salvaged one needs"
-              + " --key if its ID has several, has had a later job, or is remembered.")
+              + " --key if its ID has several, has had a later job, or is remembered."
+              + " So does a final job whose parts were lost. --batch includes inner batches.")
   static final class Redrive extends BulkCommand {
     Redrive() {
       super(Operation.REDRIVE, "redriven");

@@ -59,7 +59,9 @@ abstract class ListCommand extends ClientCommand {
               view.job().queue(),
               view.job().type(),
               view.attempts(),
-              Instant.ofEpochSecond(view.atMillis() / 1000),
+              view.state() == JobView.State.AWAITING
+                  ? "after its parts"
+                  : Instant.ofEpochSecond(view.atMillis() / 1000),
               Excerpt.of(view.lastError(), ERROR_CHARS));
         }
       }

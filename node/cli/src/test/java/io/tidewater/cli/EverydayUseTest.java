@@ -126,6 +126,32 @@ class EverydayUseTest {
   }
 
   @Test
+  void aRedriveOfABatchReachesThePartsOfItsInnerBatches() throws Exception {
+    run("policy", "set", "nested", "--retry", "10ms").ok();
+    String outer =
+        run("enqueue", "-q", "nested", "-t", "outer", "-p", "", "--parts", "1").ok().strip();
+    String inner =
+        run(
+                "enqueue", "-q", "nested", "-t", "inner", "-p", "", "--parts", "1", "--batch",
+                outer, "--part", "0")
+            .ok()
+            .strip();
+    run("enqueue", "-q", "nested", "-t", "page", "-p", "", "--batch", inner, "--part", "0").ok();
+    assertThat(run("job", "list", "-q", "nested").ok()).contains("after its parts");
+    run("work", "-q", "nested", "--count", "2", "--", "false").ok();
+    while (!run("batch", "show", outer).ok().contains("1 of 1 parts failed")) {
+      Thread.sleep(50);
+    }
+
+    assertThat(run("dead", "redrive", "-q", "nested", "--type", "outer").ok())
+        .contains("1 redriven");
+    assertThat(run("dead", "redrive", "--batch", outer).ok()).contains("2 redriven");
+
+    assertThat(run("work", "-q", "nested", "--count", "3", "--json", "--", "true").ok())
+        .containsSubsequence("page", "inner", "outer");
+  }
+
+  @Test
   void aFailingCommandEndsInADeadLetterThatCanBeRedriven() throws Exception {
     run("policy", "set", "failing", "--retry", "10ms").ok();
     run("enqueue", "-q", "failing", "-t", "t", "--id", "f1", "-p", "x").ok();

@@ -1,14 +1,16 @@
 package io.tidewater.log.batch;
 
+import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartEnd;
 import io.tidewater.protocol.message.Message;
 import io.tidewater.protocol.wire.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a part's shard tells its batch's shard of its end. That is repeated until it is confirmed,
- * and a node that does not lead the shard ignores it.
+ * and a node that does not lead the shard ignores it. The same goes for a roll call's questions.
  */
 public sealed interface BatchMessage extends Message {
   /** The shard that is to receive it. */
@@ -22,7 +24,10 @@ public sealed interface BatchMessage extends Message {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Ends(BatchHandle batch, PartEnd end, long[] parts) {}
 
-  /** All of it was true at {@code asOfMillis}, by the clock of the shard {@code from}. */
+  /**
+   * From cluster format 8, any end but a completion only prompts an {@link Ask}. Before, all of it
+   * was true at {@code asOfMillis}, by the clock of the shard {@code from}.
+   */
   @Tag(5620)
   record Tell(int shard, int from, long id, long asOfMillis, List<Ends> ends)
       implements BatchMessage {}
@@ -37,4 +42,38 @@ public sealed interface BatchMessage extends Message {
   @Tag(5621)
   record Counted(int shard, long id, List<Integer> places, long keepBeforeMillis)
       implements BatchMessage {}
+
+  /** Some parts of one batch, under a number that no other question has. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Question(long number, BatchHandle batch, long[] parts) {}
+
+  /** The shard {@code from} asks how these parts stand now. From cluster format 8. */
+  @Tag(7303)
+  record Ask(int shard, int from, List<Question> questions) implements BatchMessage {}
+
+  /**
+   * How one part stood, after the question had come.
+   *
+   * @param end null if it has left no trace
+   * @param isFirm false if what shows it may be outdated, so that it overrules no counted failure
+   * @param record the number of what shows a failure, which differs for each run of the part
+   * @param failedAtMillis no later than that failure, and later than any earlier one of the part
+   * @param purge see {@link io.tidewater.protocol.batch.BatchFacts#purge}
+   */
+  record Seen(
+      long question,
+      int part,
+      @Nullable PartEnd end,
+      boolean isFirm,
+      long record,
+      long failedAtMillis,
+      @Nullable Selection purge) {}
+
+  /** It leaves out the parts that the shard cannot tell of yet. */
+  @Tag(7304)
+  record Answer(int shard, List<Seen> parts) implements BatchMessage {}
+
+  /** Some shard went on after an accepted loss at this time. */
+  @Tag(7305)
+  record LossAccepted(int shard, long atMillis) implements BatchMessage {}
 }

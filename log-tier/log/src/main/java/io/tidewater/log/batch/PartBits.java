@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.agrona.collections.LongArrayList;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A batch's {@link PartBlock}s while they are being changed. */
@@ -87,6 +88,37 @@ public final class PartBits {
 
   private static boolean set(RoaringBitmap bits, int bit, boolean isSet) {
     return isSet ? bits.checkedAdd(bit) : bits.checkedRemove(bit);
+  }
+
+  public PartEnd endOf(int part) {
+    Block block = blocks.get(part / PARTS);
+    int bit = part % PARTS;
+    if (block == null) {
+      return PartEnd.PENDING;
+    }
+    if (block.completed.contains(bit)) {
+      return PartEnd.COMPLETED;
+    }
+    if (block.dead.contains(bit)) {
+      return PartEnd.DEAD;
+    }
+    return block.cancelled.contains(bit) ? PartEnd.CANCELLED : PartEnd.PENDING;
+  }
+
+  /** The first so many parts of a range that have not completed. */
+  public long[] uncompleted(int from, int below, int count) {
+    LongArrayList parts = new LongArrayList();
+    for (int part = from; part < below && parts.size() < count; ) {
+      Block block = blocks.get(part / PARTS);
+      int bit = part % PARTS;
+      int next = block == null ? bit : (int) block.completed.nextAbsentValue(bit);
+      if (next == bit) {
+        parts.addLong(part++);
+      } else {
+        part += next - bit;
+      }
+    }
+    return parts.toLongArray();
   }
 
   /** A part whose number is past the count, as one of an open batch can be, counts for nothing. */

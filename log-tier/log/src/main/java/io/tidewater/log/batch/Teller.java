@@ -2,13 +2,12 @@ package io.tidewater.log.batch;
 
 import io.tidewater.log.batch.BatchMessage.Ends;
 import io.tidewater.platform.Platform;
-import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -28,53 +27,48 @@ public final class Teller {
   /** {@code counted} gets each answer's {@link BatchMessage.Counted#keepBeforeMillis}. */
   public record Item(Ends ends, LongConsumer counted) {}
 
-  private record Sent(long atMillis, List<Item> items) {}
+  private record Sent(long atMillis, List<Item> items, BitSet settled) {}
 
   private final int shard;
   private final Platform platform;
-  private final Supplier<Topology> topology;
+  private final ShardMail mail;
   private final SequencedMap<Long, Sent> sent = new LinkedHashMap<>();
 
   public Teller(int shard, Platform platform, Supplier<Topology> topology) {
     this.shard = shard;
     this.platform = platform;
-    this.topology = topology;
+    mail = new ShardMail(platform, topology);
   }
 
-  /** A split's child is told too, as it serves its range before the map says so. */
   public void tell(List<Item> items, long asOfMillis) {
-    Topology now = topology.get();
     Map<Integer, List<Item>> byShard = new TreeMap<>();
     for (Item item : items) {
-      long hash = item.ends.batch().hash();
-      byShard
-          .computeIfAbsent(Objects.requireNonNull(now.shardOf(hash)).id(), _ -> new ArrayList<>())
-          .add(item);
-      for (ClusterMap.Split split : now.map().splits()) {
-        if (hash >= split.firstHash() && hash <= split.lastHash()) {
-          byShard.computeIfAbsent(split.child(), _ -> new ArrayList<>()).add(item);
-        }
-      }
+      mail.forEachShardOf(
+          item.ends.batch().hash(),
+          to -> byShard.computeIfAbsent(to, _ -> new ArrayList<>()).add(item));
     }
     byShard.forEach((to, own) -> {
       long id = platform.random().nextLong();
-      sent.put(id, new Sent(platform.clock().monotonicMillis(), own));
-      var tell =
-          new BatchMessage.Tell(to, shard, id, asOfMillis, own.stream().map(Item::ends).toList());
-      ClusterMap.Shard listed = now.shard(to);
-      for (int node : listed == null ? List.<Integer>of() : listed.replicas()) {
-        platform.network().send(node, tell);
-      }
+      sent.put(id, new Sent(platform.clock().monotonicMillis(), own, new BitSet()));
+      mail.send(
+          new BatchMessage.Tell(to, shard, id, asOfMillis, own.stream().map(Item::ends).toList()));
     });
   }
 
+  /** A failure is confirmed later than the completions that were told with it. */
   public void receive(BatchMessage.Counted answer) {
-    Sent message =
-        answer.keepBeforeMillis() == 0 ? sent.remove(answer.id()) : sent.get(answer.id());
-    if (message != null) {
-      answer
-          .places()
-          .forEach(place -> message.items.get(place).counted.accept(answer.keepBeforeMillis()));
+    Sent message = sent.get(answer.id());
+    if (message == null) {
+      return;
+    }
+    for (int place : answer.places()) {
+      if (!message.settled.get(place)) {
+        message.settled.set(place, answer.keepBeforeMillis() == 0);
+        message.items.get(place).counted.accept(answer.keepBeforeMillis());
+      }
+    }
+    if (message.settled.cardinality() == message.items.size()) {
+      sent.remove(answer.id());
     }
   }
 

@@ -29,6 +29,7 @@ import io.tidewater.platform.Background;
 import io.tidewater.platform.Invariant;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.JobKey;
@@ -464,9 +465,15 @@ public final class Proposals {
 
   /** Logs a part's completion with the change before it, unless its status must owe that. */
   boolean tryNoteCompletion(JobRef part) {
-    int bytes = completedParts.tryAdd(part);
+    int bytes = isSplitting() ? 0 : completedParts.tryAdd(part);
     open().statusBytes += bytes;
     return bytes > 0;
+  }
+
+  /** Whether the map has a split of this shard's range. */
+  boolean isSplitting() {
+    List<ClusterMap.Split> splits = policies.get().topology().map().splits();
+    return !splits.isEmpty() && splits.stream().anyMatch(split -> owns(split.firstHash()));
   }
 
   /** Its batches have confirmed all of it. */

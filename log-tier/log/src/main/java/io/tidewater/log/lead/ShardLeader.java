@@ -14,7 +14,7 @@ import io.tidewater.log.lead.admission.SqsRetries;
 import io.tidewater.log.lead.admission.TickListing;
 import io.tidewater.log.lead.backup.BackupHolds;
 import io.tidewater.log.lead.backup.Inheritance;
-import io.tidewater.log.lead.batches.BatchCounts;
+import io.tidewater.log.lead.batches.Batches;
 import io.tidewater.log.lead.batches.EndHolds;
 import io.tidewater.log.lead.batches.NotedDebts;
 import io.tidewater.log.lead.batches.PartDebts;
@@ -205,8 +205,7 @@ public final class ShardLeader implements Issuer.Host {
   private final BackupHolds backupHolds;
   private final PartDebts partDebts;
   private final NotedDebts notedDebts;
-  private final Teller teller;
-  private final BatchCounts batchCounts;
+  private final Batches batches;
   private final Lookups lookups;
   private final TenantRankings tenantRankings;
   private final EndWaits endWaits;
@@ -373,20 +372,21 @@ public final class ShardLeader implements Issuer.Host {
     endHolds = new EndHolds(proposals, hashRange, policies, clock);
     cuts = new Cuts(proposals, clock);
     backupHolds = new BackupHolds(group, store, proposals, hashRange, cuts, policies, clock);
-    teller = new Teller(shard, platform, this::topology);
+    var teller = new Teller(shard, platform, this::topology);
     partDebts = new PartDebts(store, proposals, transitions, hashRange, endHolds, teller, clock);
-    notedDebts = new NotedDebts(store, proposals, partDebts, teller);
-    batchCounts =
-        new BatchCounts(
+    notedDebts = new NotedDebts(store, proposals, partDebts, teller, proposals::isSplitting);
+    batches =
+        new Batches(
+            group,
             store,
             proposals,
             transitions,
             hashRange,
             lookups,
+            teller,
             this::isOnlyCopy,
             this::untilCopied,
-            clock,
-            platform.network());
+            clock);
     withheld = new Withheld(store);
     issuer = new Issuer(this, platform);
     leaseCounts =
@@ -493,8 +493,8 @@ public final class ShardLeader implements Issuer.Host {
       case ShardRequest.FollowUp next ->
           followUps.receive(call.answeredThrough(relay::afterDrops), next);
       case ShardRequest.RankTenants rank -> tenantRankings.receive(call, rank);
-      case ShardRequest.FindBatch find -> batchCounts.lookUp(call, find);
-      case ShardRequest.CloseBatch close -> batchCounts.close(call, close);
+      case ShardRequest.FindBatch find -> batches.lookUp(call, find);
+      case ShardRequest.CloseBatch close -> batches.close(call, close);
       case ShardRequest.HoldEnds hold -> endHolds.serve(call, hold, closure != null);
       case ShardRequest.HoldForBackup hold -> backupHolds.serve(call, hold);
       case ShardRequest.ListLastStarts list ->
@@ -556,10 +556,7 @@ public final class ShardLeader implements Issuer.Host {
   /** During a restore a final job may have yet to arrive, and would seem to be gone. */
   public void receive(int from, BatchMessage message) {
     if (relay != null && !isStandby && !policies().isClosed()) {
-      switch (message) {
-        case BatchMessage.Tell tell -> batchCounts.receive(from, tell);
-        case BatchMessage.Counted counted -> teller.receive(counted);
-      }
+      batches.receive(from, message);
     }
   }
 
@@ -613,7 +610,7 @@ public final class ShardLeader implements Issuer.Host {
       aging.tick();
       partDebts.tick();
       endHolds.tick();
-      teller.tick();
+      batches.tick();
     }
     if (relay != null) {
       backupHolds.tick();
@@ -640,12 +637,12 @@ public final class ShardLeader implements Issuer.Host {
     settlement.flush();
     moves.flush();
     followUps.flush();
-    batchCounts.flush();
     enqueues.flush();
     if (relay != null) {
       turns.flush();
     }
     if (relay != null && !policies().isClosed()) {
+      batches.flush();
       partDebts.flush();
       notedDebts.flush();
     }

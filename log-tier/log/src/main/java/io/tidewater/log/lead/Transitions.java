@@ -20,6 +20,7 @@ import io.tidewater.log.life.JobState.Remembered;
 import io.tidewater.log.life.JobState.Waiting;
 import io.tidewater.log.life.JobState.Whole;
 import io.tidewater.log.life.Lifecycle;
+import io.tidewater.log.store.SequenceBits;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note;
 import io.tidewater.log.store.finished.FinishedJobs;
@@ -40,6 +41,7 @@ import io.tidewater.protocol.batch.Batch;
 import io.tidewater.protocol.batch.BatchFacts;
 import io.tidewater.protocol.batch.BatchState;
 import io.tidewater.protocol.batch.PartEnd;
+import io.tidewater.protocol.batch.Progress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,7 +76,7 @@ public final class Transitions {
     this.counters = counters;
     this.endWaits = endWaits;
     this.formatFourSlots = formatFourSlots;
-    finalJobs = new FinalJobs(proposals, clock);
+    finalJobs = new FinalJobs(proposals, policies, clock, new SequenceBits());
   }
 
   public Policies policies() {
@@ -107,7 +109,9 @@ public final class Transitions {
     if (letter != null
         && decide(letter, new Follow(sequel)).change() instanceof Become(var state)) {
       // Its batch may have counted it as dead, and is to await the job that has taken its ID.
-      boolean isRevived = MadeId.mayBePart(letter.hash()) && letter.facts().owed() == null;
+      boolean isRevived =
+          MadeId.mayBePart(letter.hash())
+              && (letter.facts().owed() == null || sequel == Sequel.ANOTHER_JOB);
       proposals.setState(
           letter, state, isRevived ? letter.facts().owing(PartEnd.PENDING) : letter.facts());
     }
@@ -158,15 +162,27 @@ public final class Transitions {
   }
 
   /**
-   * Gives a final job its batch's new state, and makes it due or dead if all parts have ended. It
-   * commits with the change before it.
+   * Gives a final job its batch's new state, and makes it due if all parts have completed. A
+   * failure can be undone, so it takes a roll call to act on one. It commits with the change before
+   * it.
    */
   public void count(JobRef job, BatchFacts facts) {
+    Progress progress = Objects.requireNonNull(facts.state()).progress();
+    if (progress.hasEnded() && (progress.failed() == 0 || !finalJobs.callsRoll())) {
+      endWait(job, facts, null);
+      return;
+    }
+    if (!facts.equals(job.facts())) {
+      proposals.setFacts(job, facts);
+    }
+    finalJobs.callIfNeeded(job);
+  }
+
+  /** Likewise, and makes it due or dead. See {@link PartsEnded}. */
+  public void endWait(JobRef job, BatchFacts facts, @Nullable String objection) {
     BatchState state = Objects.requireNonNull(facts.state());
     Decision decision =
-        state.progress().hasEnded()
-            ? decide(job, new PartsEnded(state.progress(), state.batch().awaits().after()))
-            : Decision.REFUSED;
+        decide(job, new PartsEnded(state.progress(), state.batch().awaits().after(), objection));
     if (decision.change() instanceof Become(var next)) {
       Invariants.check(job.state(), decision.change());
       if (next instanceof Waiting) {
@@ -210,12 +226,15 @@ public final class Transitions {
 
   public void propose(CurrentJob job, Job payload, Decision decision, BatchFacts facts) {
     boolean isWanted = decision.leavesStandIn() && !isRetaken(job.job(), payload.id());
+    // A part that is moved counts as dead, which a backup keeps only in the record.
+    boolean isMovedPart =
+        MadeId.mayBePart(job.job().hash()) && decision.endOfPart(job.job().state()) == PartEnd.DEAD;
     propose(
         job.job(),
         decision,
         isWanted
             ? SqsMessage.namedLike(payload, standInFor(job, payload.id()))
-                .with(Lineage.OF_COMPLETION)
+                .with(isMovedPart ? Lineage.OF_REMOVAL : Lineage.OF_COMPLETION)
             : null,
         facts);
     hideEarlierRecords(job, payload.id(), decision);
@@ -348,7 +367,9 @@ public final class Transitions {
       proposals.setState(
           job,
           exit.ending() != null ? exit.ending() : new Owing(),
-          isKeptStep ? released.asKeptStep() : BatchFacts.NONE.owing(owed));
+          isKeptStep
+              ? released.asKeptStep()
+              : BatchFacts.NONE.owing(owed).purgedBy(owed == null ? null : job.facts().purge()));
     }
   }
 

@@ -97,8 +97,13 @@ public sealed interface JobEvent {
   /** An enqueue brings a later payload, whose record is to have this number. */
   record Replace(Job payload, long sequence, @Nullable Edits edits) implements JobEvent {}
 
-  /** Every part of a final job has ended. */
-  record PartsEnded(Progress progress, Awaits.After after) implements JobEvent {}
+  /** No part of a final job is pending. With an {@code objection}, it dies of that. */
+  record PartsEnded(Progress progress, Awaits.After after, @Nullable String objection)
+      implements JobEvent {
+    public PartsEnded(Progress progress, Awaits.After after) {
+      this(progress, after, null);
+    }
+  }
 
   /** Ends a backoff, but not the delay of the job's payload. */
   record RetryNow(long payloadDueAtMillis) implements JobEvent {}

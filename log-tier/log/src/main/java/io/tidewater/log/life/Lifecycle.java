@@ -145,7 +145,9 @@ public final class Lifecycle {
   /** It has never been leased under its number, and takes no later payloads. */
   private Decision whenAwaiting(Awaiting job, JobEvent event) {
     return switch (event) {
-      case PartsEnded(var progress, var after) ->
+      case PartsEnded(_, _, var objection) when objection != null ->
+          die(job, Cause.PARTS, objection);
+      case PartsEnded(var progress, var after, _) ->
           progress.failed() == 0 || after == Awaits.After.FINISHED
               ? become(
                   new Waiting(

@@ -11,6 +11,7 @@ import io.tidewater.log.store.entry.Changes.OldHistory;
 import io.tidewater.log.store.entry.Changes.Resumption;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
+import io.tidewater.protocol.MadeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -184,7 +185,9 @@ public final class LostFinishes {
               LongArrayList records = new LongArrayList();
               for (JobRef job : jobs.values()) {
                 // A replaced payload is finished too, and so is a job that a split has taken.
+                // A part runs again, as its batch may lack an end that the files do not give.
                 if (job.state() instanceof JobState.Whole
+                    && !MadeId.mayBePart(job.hash())
                     && job.hash() <= lastHash
                     && leader.owns(job.hash())) {
                   records.addLong(job.sequence());

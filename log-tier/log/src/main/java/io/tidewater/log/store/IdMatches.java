@@ -14,13 +14,13 @@ import io.tidewater.log.store.ids.IdTable;
 import io.tidewater.log.store.index.Rows;
 import io.tidewater.platform.Background;
 import io.tidewater.platform.Background.Pool;
-import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.TypeName;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +34,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The jobs that have some IDs. It is good only within the callback that is given it. */
 public final class IdMatches {
@@ -50,14 +51,23 @@ public final class IdMatches {
   private final Namesakes namesakes;
   private ColdLanes.Names names;
 
-  private IdMatches(ShardStore store, Wanted wanted) {
+  private final OwedIds owed;
+  private @Nullable Set<String> hotQueues;
+
+  private IdMatches(ShardStore store, Wanted wanted, OwedIds owed) {
     this.store = store;
+    this.owed = owed;
     namesakes = new Namesakes(wanted, this::withStatus, store.storage().fileBytesMax() / 32);
     names = store.cold().lanes().names();
   }
 
   static void find(ShardStore store, List<ScopedId> ids, Wanted wanted, Consumer<IdMatches> done) {
-    IdMatches matches = new IdMatches(store, wanted);
+    find(store, ids, wanted, new OwedIds(), done);
+  }
+
+  private static void find(
+      ShardStore store, List<ScopedId> ids, Wanted wanted, OwedIds owed, Consumer<IdMatches> done) {
+    IdMatches matches = new IdMatches(store, wanted, owed);
     List<Probe> probes = probesFor(store.ids().filters().tables(), ids);
     if (probes.isEmpty()) {
       done.accept(matches);
@@ -69,26 +79,33 @@ public final class IdMatches {
             List<Probe> current = probesFor(store.ids().filters().tables(), ids);
             return () -> current;
           },
-          done);
+          () ->
+              matches.end(() -> done.accept(matches), () -> find(store, ids, wanted, owed, done)));
     }
   }
 
   static void findAllOfFirst(ShardStore store, List<ScopedId> ids, ObjIntConsumer<IdMatches> done) {
-    IdMatches matches = new IdMatches(store, Wanted.latest(_ -> false).and(_ -> true));
+    findAllOfFirst(store, ids, new OwedIds(), done);
+  }
+
+  private static void findAllOfFirst(
+      ShardStore store, List<ScopedId> ids, OwedIds owed, ObjIntConsumer<IdMatches> done) {
+    IdMatches matches = new IdMatches(store, Wanted.latest(_ -> false).and(_ -> true), owed);
     List<Filtered> tables = store.ids().filters().tables();
     if (probesFor(tables, ids).isEmpty()) {
       done.accept(matches, ids.size());
       return;
     }
+
     store
         .gate()
         .run(
             Pool.LOOKUP,
             () -> matches.readUntilFull(tables, ids),
-            count -> {
-              matches.adopt();
-              done.accept(matches, count);
-            });
+            count ->
+                matches.end(
+                    () -> done.accept(matches, count),
+                    () -> findAllOfFirst(store, ids, owed, done)));
   }
 
   /** Blocks. Returns how many of the IDs it has read. */
@@ -104,29 +121,46 @@ public final class IdMatches {
 
   /** Tries each queue that has jobs here, in the background, where it holds up no enqueue. */
   static void findInEveryQueue(
-      ShardStore store, String id, Wanted wanted, Consumer<IdMatches> done) {
-    IdMatches matches = new IdMatches(store, wanted);
+      ShardStore store, List<String> ids, Wanted wanted, Consumer<IdMatches> done) {
+    findInEveryQueue(store, ids, wanted, new OwedIds(), done);
+  }
+
+  private static void findInEveryQueue(
+      ShardStore store, List<String> ids, Wanted wanted, OwedIds owed, Consumer<IdMatches> done) {
+    IdMatches matches = new IdMatches(store, wanted, owed);
     if (store.ids().filters().tables().isEmpty()) {
       done.accept(matches);
     } else {
       matches.read(
           Pool.PROMPT_READ,
-          probesInEveryQueue(store, id),
-          () -> probesInEveryQueue(store, id),
-          done);
+          probesInEveryQueue(store, ids),
+          () -> probesInEveryQueue(store, ids),
+          () ->
+              matches.end(
+                  () -> done.accept(matches),
+                  () -> findInEveryQueue(store, ids, wanted, owed, done)));
     }
   }
 
-  private static Background.Task<List<Probe>> probesInEveryQueue(ShardStore store, String id) {
+  private static Background.Task<List<Probe>> probesInEveryQueue(
+      ShardStore store, List<String> ids) {
     List<Filtered> tables = store.ids().filters().tables();
     // Hot jobs count too, since a table lists them shortly before their lanes turn cold.
     Set<String> queues = store.hot().queues();
-
     return () -> {
-      long hash = JobKey.hashOf(id);
+      List<ScopedId> unscoped = ids.stream().map(id -> ScopedId.of("", id)).toList();
       store.index().lanes().forEachQueue(queues::add);
-      return probesFor(
-          tables, queues.stream().map(queue -> new ScopedId(queue, id, hash)).toList());
+      // A table from before cluster format 3 gives every queue the same probe.
+      Set<Probe> probes = new LinkedHashSet<>();
+      for (String queue : queues) {
+        probes.addAll(
+            probesFor(
+                tables,
+                unscoped.stream()
+                    .map(id -> new ScopedId(queue, id.id(), id.hash(), id.ownHash()))
+                    .toList()));
+      }
+      return List.copyOf(probes);
     };
   }
 
@@ -143,7 +177,7 @@ public final class IdMatches {
       Pool pool,
       Background.Task<List<Probe>> probes,
       Supplier<Background.Task<List<Probe>>> freshProbes,
-      Consumer<IdMatches> done) {
+      Runnable done) {
     store
         .gate()
         .run(
@@ -155,8 +189,7 @@ public final class IdMatches {
             },
             read -> {
               if (read.confirm(store)) {
-                adopt();
-                done.accept(this);
+                done.run();
               } else {
                 damaged.clear();
                 names = store.cold().lanes().names();
@@ -169,6 +202,15 @@ public final class IdMatches {
     namesakes.endRead();
     names.read(damaged.stream().map(Unreadable::row).toList());
     names.read(namesakes.all().stream().map(Match::row).toList());
+  }
+
+  /** A result must be of one moment, so the search begins again once owed IDs have come. */
+  private void end(Runnable done, Runnable searchAgain) {
+    if (!owed.tryFetch(
+        store, damaged.stream().mapToLong(each -> each.row.slot().sequence()), searchAgain)) {
+      adopt();
+      done.run();
+    }
   }
 
   private void adopt() {
@@ -233,7 +275,7 @@ public final class IdMatches {
                     ids.put(extent.sequence(), JobRecords.headAt(bytes, offset).id()));
     for (Rows.Stored row : rows) {
       long sequence = row.slot().sequence();
-      byte[] id = ids.get(sequence);
+      byte[] id = ids.containsKey(sequence) ? ids.get(sequence) : owed.idOf(sequence);
       if (id != null) {
         add(new String(id, StandardCharsets.UTF_8), row.slot().hash(), row);
       } else if (unreadable.contains(sequence)) {
@@ -258,6 +300,32 @@ public final class IdMatches {
     return withCold(store.hot().withId(id), id.id(), id.hash(), id.queue()::equals);
   }
 
+  /** Whether a record may have the ID, and only a peer's copy could tell. */
+  public boolean hasUnreadable(ScopedId id) {
+    return unreadableWith(id).findAny().isPresent();
+  }
+
+  /**
+   * Like {@link #of}, with such records too: their hashes and statuses are known, and they are not
+   * absent. For a reader that has waited for a mend, or cannot.
+   */
+  public List<JobRef> withUnreadable(ScopedId id) {
+    return damaged.isEmpty() ? of(id) : Stream.concat(of(id).stream(), unreadableWith(id)).toList();
+  }
+
+  private Stream<JobRef> unreadableWith(ScopedId id) {
+    if (damaged.isEmpty()) {
+      return Stream.empty();
+    }
+    List<Rows.Stored> rows =
+        damaged.stream()
+            .filter(each -> mayHave(each, id.id(), id.hash()))
+            .map(Unreadable::row)
+            .toList();
+    return store.cold().current(rows, names).stream()
+        .filter(job -> job.name().queue().equals(id.queue()));
+  }
+
   /** The IDs that have this hash, and perhaps others, after a search by {@link ScopedId#ofHash}. */
   public Set<String> idsWithHashOf(ScopedId probe) {
     Set<String> ids = new TreeSet<>(store.hot().idsWithHashOf(probe));
@@ -268,10 +336,8 @@ public final class IdMatches {
   /** Like {@link #of}, after a search in every queue. */
   public List<JobRef> inEveryQueue(String id, long hash) {
     List<JobRef> hot = new ArrayList<>();
-    store
-        .hot()
-        .queues()
-        .forEach(queue -> hot.addAll(store.hot().withId(new ScopedId(queue, id, hash))));
+    hotQueues = hotQueues != null ? hotQueues : store.hot().queues();
+    hotQueues.forEach(queue -> hot.addAll(store.hot().withId(new ScopedId(queue, id, hash))));
     return withCold(hot, id, hash, _ -> true);
   }
 

@@ -141,7 +141,12 @@ public final class StoreReads {
   }
 
   public void findIdInEveryQueue(String id, Namesakes.Wanted wanted, Consumer<IdMatches> done) {
-    IdMatches.findInEveryQueue(store, id, wanted, done);
+    findIdsInEveryQueue(List.of(id), wanted, done);
+  }
+
+  public void findIdsInEveryQueue(
+      List<String> ids, Namesakes.Wanted wanted, Consumer<IdMatches> done) {
+    IdMatches.findInEveryQueue(store, ids, wanted, done);
   }
 
   /**

@@ -54,6 +54,12 @@ public final class BatchRules {
     final TreeMap<Long, Integer> shown = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
 
     @Nullable Sight due;
+
+    /** The last sight of it awaiting with all its parts ended, and when that was first shown. */
+    @Nullable Sight ended;
+
+    long endedAtMillis;
+    boolean mayBeRedriven;
     boolean mayBeRemoved;
     boolean hasRun;
 
@@ -127,6 +133,11 @@ public final class BatchRules {
     storyOf(handle).mayBeRemoved = true;
   }
 
+  /** Comes before a redrive of the final job is sent. */
+  public synchronized void mayRedrive(String handle) {
+    storyOf(handle).mayBeRedriven = true;
+  }
+
   /** A worker has got the final job. */
   public synchronized void ran(String handle, Sight sight, long nowMillis) {
     // It shows the batch as it was when it became due, however long ago.
@@ -138,7 +149,7 @@ public final class BatchRules {
   public synchronized void saw(String handle, Sight sight, long askedAtMillis, long nowMillis) {
     Story story = storyOf(handle);
     String problem = problemOfCounts(story, sight, askedAtMillis);
-    problem = problem != null ? problem : problemOfPhase(story, sight, nowMillis);
+    problem = problem != null ? problem : problemOfPhase(story, sight, askedAtMillis, nowMillis);
     if (problem != null) {
       breaches.add("batch " + handle + " was shown as " + sight + ", but " + problem);
     }
@@ -167,11 +178,29 @@ public final class BatchRules {
         : null;
   }
 
-  private @Nullable String problemOfPhase(Story story, Sight sight, long nowMillis) {
+  /** Failures are checked before they end the wait, and a redriven job awaits those it had. */
+  private @Nullable String problemOfWaitAfterEnds(
+      Story story, Sight sight, long askedAtMillis, long nowMillis) {
+    if (sight.completed == sight.parts) {
+      return "all its parts have completed";
+    }
+    if (!sight.equals(story.ended)) {
+      story.ended = sight;
+      story.endedAtMillis = nowMillis;
+    }
+    boolean awaitsRedrives = story.mayBeRedriven && !story.order.runsAnyway;
+    return isPrompt && !awaitsRedrives && askedAtMillis > story.endedAtMillis + PROMPT_MILLIS
+        ? "all its parts had ended a second before"
+        : null;
+  }
+
+  private @Nullable String problemOfPhase(
+      Story story, Sight sight, long askedAtMillis, long nowMillis) {
     int failed = sight.dead + sight.cancelled;
     boolean hasEnded = sight.completed + failed == sight.parts;
     return switch (sight.phase) {
-      case AWAITING -> hasEnded ? "all its parts have ended" : null;
+      case AWAITING ->
+          hasEnded ? problemOfWaitAfterEnds(story, sight, askedAtMillis, nowMillis) : null;
       case DUE -> {
         if (!hasEnded || (failed > 0 && !story.order.runsAnyway)) {
           yield "its parts do not let it run";

@@ -238,6 +238,7 @@ final class Workflows {
       carryOut(client -> sweep(client, Operation.DELETE_DEAD, only));
     } else {
       world.count("a final job was redriven");
+      batches.mayRedrive(handle);
       carryOut(client ->
           sweep(client, Operation.REDRIVE, only)
               .thenCompose(_ -> fill(client, handle, plan, true)));

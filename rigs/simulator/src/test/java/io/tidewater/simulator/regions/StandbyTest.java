@@ -32,7 +32,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the seeded runs of two regions do not reach. */
 class StandbyTest extends PrimaryAndStandby {
@@ -110,7 +109,6 @@ class StandbyTest extends PrimaryAndStandby {
   }
 
   @Test
-  @ExpectedToFail(value = "remembered-part-is-never-counted", withExceptions = AssertionError.class)
   void aRememberedPartThatDiedWithinTheLagCountsOnceItIsSentAgain() {
     checkResentPartsCount(Outcome.Action.FAIL_PERMANENTLY);
   }

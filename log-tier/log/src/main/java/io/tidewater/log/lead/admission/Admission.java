@@ -319,9 +319,14 @@ public final class Admission {
     }
     if (existing != null) {
       if (hasRoom) {
-        repeatCompletionOfPart(job, existing, now);
+        repeatEndOfPart(job, existing, now);
       }
       return duplicate(next, i, CurrentJob.among(proposals, existing, sameId));
+    }
+    // A dead letter holds no ID, but must hear that it has passed on.
+    if (jobsWithId.hasUnreadable(id)) {
+      inDoubt |= !isOnlyCopy.getAsBoolean();
+      sameId = proposals.withId(id, jobsWithId.withUnreadable(id));
     }
     if (inDoubt || !hasRoom) {
       return resends.turnedDown(request, i, inDoubt ? IN_DOUBT : refuse());
@@ -419,17 +424,19 @@ public final class Admission {
   }
 
   /**
-   * A promoted standby may remember a part whose batch lacks its completion. The part cannot run
-   * again, so its duplicate has the batch count it. To count it twice does no harm.
+   * A promoted standby or a merge may hold a part's ID, while its batch lacks its end. The part
+   * cannot run again, so its duplicate has the batch count it, or ask. Twice does no harm.
    */
-  private void repeatCompletionOfPart(NewJob job, JobRef holder, long now) {
-    if (holder.state() instanceof Remembered(_, Remembered.After after)
-        && after == Remembered.After.COMPLETION
+  private void repeatEndOfPart(NewJob job, JobRef holder, long now) {
+    boolean isCompleted =
+        holder.state() instanceof Remembered(_, Remembered.After after)
+            && after == Remembered.After.COMPLETION;
+    if ((isCompleted || (!holder.isUnfinished() && transitions.finalJobs().callsRoll()))
         && PartId.parse(job.id()) != null
         // An unapplied record of the ID has a debt already, and a later one would hide it.
         && proposals.addedWithId(job.queue(), job.id()) == null) {
       var bare = new Job(job.id(), job.queue(), job.type(), now, now, Map.of(), new byte[0]);
-      transitions.addDebt(bare, PartEnd.COMPLETED);
+      transitions.addDebt(bare, isCompleted ? PartEnd.COMPLETED : PartEnd.PENDING);
     }
   }
 
@@ -459,7 +466,7 @@ public final class Admission {
    */
   void admitScheduled(
       NewJob job, long tickMillis, boolean inDoubt, ScopedId id, IdMatches jobsWithId) {
-    List<JobRef> sameId = proposals.withId(id, jobsWithId.of(id));
+    List<JobRef> sameId = proposals.withId(id, jobsWithId.withUnreadable(id));
     if (idHolders.among(sameId) == null) {
       long now = clock.wallMillis();
       Job made = Job.of(job, now, Math.max(now, tickMillis + job.delayMillis()));

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -24,10 +25,17 @@ public final class NotedDebts {
   private final Proposals proposals;
   private final PartDebts debts;
   private final Teller teller;
+  private final BooleanSupplier isSplitting;
   private final Map<Long, Told> told = new HashMap<>();
   private long roundAtMillis = Long.MIN_VALUE;
 
-  public NotedDebts(ShardStore store, Proposals proposals, PartDebts debts, Teller teller) {
+  public NotedDebts(
+      ShardStore store,
+      Proposals proposals,
+      PartDebts debts,
+      Teller teller,
+      BooleanSupplier isSplitting) {
+    this.isSplitting = isSplitting;
     this.store = store;
     this.proposals = proposals;
     this.debts = debts;
@@ -57,6 +65,13 @@ public final class NotedDebts {
     byBatch.forEach((batch, rows) -> items.add(itemOf(batch, rows)));
     // A completion is final, so its time does not matter.
     teller.tell(items, 0);
+
+    if (isSplitting.getAsBoolean()) {
+      // A row stays here, and the shard that gets its parts must know of them for a roll call.
+      for (Told each : told.values()) {
+        List.copyOf(each.left.keySet()).forEach(batch -> settle(batch, List.of(each), true));
+      }
+    }
   }
 
   private static Map<BatchHandle, long[]> partsOf(EndsOwed row) {
@@ -70,18 +85,20 @@ public final class NotedDebts {
         rows.stream().flatMapToLong(each -> LongStream.of(each.left.get(batch))).sorted().toArray();
     return new Teller.Item(
         new BatchMessage.Ends(batch, PartEnd.COMPLETED, parts),
-        keepBeforeMillis -> {
-          for (Told each : rows) {
-            long[] own = each.left.get(batch);
-            // A row is from before this shard's first pull, and the batch's may have had its own.
-            if (own != null
-                && (keepBeforeMillis == 0 || debts.tryTakeOver(new EndsOwed.Parts(batch, own)))) {
-              each.left.remove(batch);
-              if (each.left.isEmpty()) {
-                proposals.forget(each.row);
-              }
-            }
-          }
-        });
+        // A row is from before this shard's first pull, and the batch's may have had its own.
+        keepBeforeMillis -> settle(batch, rows, keepBeforeMillis != 0));
+  }
+
+  /** With {@code needsRecords}, statuses take the debts over. */
+  private void settle(BatchHandle batch, List<Told> rows, boolean needsRecords) {
+    for (Told each : rows) {
+      long[] own = each.left.get(batch);
+      if (own != null && (!needsRecords || debts.tryTakeOver(new EndsOwed.Parts(batch, own)))) {
+        each.left.remove(batch);
+        if (each.left.isEmpty()) {
+          proposals.forget(each.row);
+        }
+      }
+    }
   }
 }

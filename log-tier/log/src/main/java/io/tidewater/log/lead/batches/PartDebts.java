@@ -193,8 +193,16 @@ public final class PartDebts {
     uncopied.remove(sequence);
   }
 
-  /** A part that did not complete may have been redriven or enqueued again, and be pending. */
+  /**
+   * A part that did not complete may have been redriven or enqueued again, and be pending. A batch
+   * asks about that, but at cluster format 7 it must be told.
+   */
   private void findNamesakes(List<JobRef> owing, Map<Long, Job> loaded, Purpose purpose) {
+    if (transitions.finalJobs().callsRoll()) {
+      reading = false;
+      tell(sort(owing, loaded, null), 0, purpose);
+      return;
+    }
     List<ScopedId> failed = new ArrayList<>();
     for (JobRef part : owing) {
       Job record = loaded.get(part.sequence());
@@ -221,7 +229,7 @@ public final class PartDebts {
   }
 
   private Map<Subject, List<Debt>> sort(
-      List<JobRef> owing, Map<Long, Job> loaded, IdMatches matches) {
+      List<JobRef> owing, Map<Long, Job> loaded, @Nullable IdMatches matches) {
     Map<Subject, List<Debt>> bySubject = new LinkedHashMap<>();
     Map<String, BatchHandle> handles = new HashMap<>();
     for (JobRef part : owing) {
@@ -237,7 +245,9 @@ public final class PartDebts {
               : PartId.parse(
                   record.id(), text -> handles.computeIfAbsent(text, BatchHandle::parse));
       PartEnd end =
-          record == null || owed == PartEnd.COMPLETED ? owed : endOfFailed(owed, record, matches);
+          record == null || matches == null || owed == PartEnd.COMPLETED
+              ? owed
+              : endOfFailed(owed, record, matches);
       var debt =
           record == null
               ? new Debt(part.sequence(), owed, 0, part.sequence(), 0, false)
@@ -261,7 +271,7 @@ public final class PartDebts {
   /** Null if a later job with its ID has ended since, and so has a debt of its own. */
   private @Nullable PartEnd endOfFailed(PartEnd owed, Job record, IdMatches matches) {
     ScopedId id = ScopedId.of(record.queue(), record.id());
-    if (proposals.withId(id, matches.of(id)).stream().anyMatch(JobRef::isUnfinished)) {
+    if (proposals.withId(id, matches.withUnreadable(id)).stream().anyMatch(JobRef::isUnfinished)) {
       return PartEnd.PENDING;
     }
     return owed == PartEnd.PENDING ? null : owed;

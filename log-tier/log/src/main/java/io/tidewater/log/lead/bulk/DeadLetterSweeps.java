@@ -7,6 +7,7 @@ import io.tidewater.log.lead.IdHolders;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.lead.Removals;
+import io.tidewater.log.lead.batches.FinalJobs;
 import io.tidewater.log.store.IdMatches;
 import io.tidewater.log.store.Sequences;
 import io.tidewater.log.store.ShardStore;
@@ -91,7 +92,7 @@ public final class DeadLetterSweeps {
           idHolders.delete(dead);
         } else {
           Job record = Objects.requireNonNull(loaded.get(dead.sequence()));
-          idHolders.delete(dead, record, proposals.withId(id, found.of(id)));
+          idHolders.delete(dead, record, proposals.withId(id, found.withUnreadable(id)));
         }
         step.countOne();
       }
@@ -130,9 +131,7 @@ public final class DeadLetterSweeps {
     Set<ScopedId> redriven = new HashSet<>();
     ids.forEach((sequence, id) -> {
       removals.guard(step.call(), id.hash());
-      List<JobRef> sameId =
-          proposals.withId(
-              id, Stream.concat(found.of(id).stream(), found.damagedWith(id).stream()).toList());
+      List<JobRef> sameId = proposals.withId(id, found.withUnreadable(id));
       JobRef dead = step.ifSelectedAmong(sameId, sequence);
       if (dead == null) {
         return;
@@ -163,13 +162,14 @@ public final class DeadLetterSweeps {
    * Whether only the operator can tell that this letter should run, by naming its key. Of an ID's
    * salvaged letters any may have been replaced by another. So may one whose ID a later job has
    * had, and a remembered ID shows that a job has completed. A letter from before cluster format 6
-   * does not show that it was replaced.
+   * does not show that it was replaced. A final job would run without its missing parts.
    */
   private boolean needsChoice(SweepStep step, JobRef dead, List<JobRef> sameId) {
     List<JobKey> keys = step.request().selection().keys();
     if (keys.isEmpty()
         && (dead.sequel() == Sequel.UNKNOWN
-            || policies.get().topology().map().mayLackMarks(dead.atMillis()))) {
+            || policies.get().topology().map().mayLackMarks(dead.atMillis())
+            || FinalJobs.diedOfMissingParts(dead))) {
       return true;
     }
     if (!dead.statusOrInitial().isSalvaged()) {

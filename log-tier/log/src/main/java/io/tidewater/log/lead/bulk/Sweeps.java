@@ -271,7 +271,7 @@ public final class Sweeps {
     return switch (request.operation()) {
       case LIST_DEAD, LIST_WAITING, LIST_FAILING, EXPORT, EXPORT_FINISHED, REDRIVE -> true;
       case DELETE_DEAD -> !request.dryRun() && deadLetters.deleteLoads(job);
-      case PURGE -> !request.dryRun() && unfinished.purgeLoads(job);
+      case PURGE -> !request.dryRun() && unfinished.purgeLoads(request.selection(), job);
       case RETRY_NOW -> UnfinishedSweeps.retryLoads(job);
       case FORGET_IDS -> false;
     };

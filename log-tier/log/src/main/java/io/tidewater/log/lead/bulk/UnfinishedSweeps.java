@@ -11,12 +11,18 @@ import io.tidewater.log.store.StoreReads;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.ScopedId;
 import io.tidewater.protocol.Job;
+import io.tidewater.protocol.JobKey;
+import io.tidewater.protocol.MadeId;
+import io.tidewater.protocol.Selection;
+import io.tidewater.protocol.batch.PartEnd;
+import io.tidewater.protocol.batch.PartId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The bulk operations on unfinished jobs: purging them, and ending their backoffs. */
 public final class UnfinishedSweeps {
@@ -39,19 +45,49 @@ public final class UnfinishedSweeps {
     this.isOnlyCopy = isOnlyCopy;
   }
 
-  /** Only its record has its ID, which other records may hold, or its epitaph needs. */
-  boolean purgeLoads(JobRef job) {
-    return idHolders.mayShareId(job) || idHolders.keepsFinished(job);
+  /**
+   * Only its record has its ID, which other records may hold, or its epitaph needs. A part's also
+   * tells which of a purge's keys could be its final job's.
+   */
+  boolean purgeLoads(Selection selection, JobRef job) {
+    return idHolders.mayShareId(job)
+        || idHolders.keepsFinished(job)
+        || (MadeId.mayBePart(job.hash()) && !selection.keys().isEmpty());
+  }
+
+  /**
+   * Follows a job's removal. The purge goes shard by shard, so a part's end tells its batch what
+   * else is selected, and a final job among that waits to be purged too.
+   */
+  private void countPurged(SweepStep step, JobRef purged, @Nullable String id) {
+    JobRef left = MadeId.mayBePart(purged.hash()) ? proposals.current(purged) : null;
+    if (left != null
+        && left.facts().owed() == PartEnd.CANCELLED
+        && transitions.finalJobs().callsRoll()) {
+      Selection all = step.request().selection();
+      PartId part = id == null ? null : PartId.parse(id);
+      List<JobKey> keys =
+          all.keys().stream()
+              .filter(key -> part != null && key.hash() == part.batch().hash())
+              .toList();
+      if (all.keys().isEmpty() || !keys.isEmpty()) {
+        var selection =
+            new Selection(all.queue(), all.type(), all.earliestMillis(), all.toMillis(), keys);
+        proposals.setFacts(
+            left, left.facts().purgedBy(selection.ofTenant(all.tenant()).ofBatch(all.batch())));
+      }
+    }
+    step.countOne();
   }
 
   void purge(SweepStep step, List<CurrentJob> jobs) {
     List<CurrentJob> toLoad = new ArrayList<>();
     for (CurrentJob current : jobs) {
-      if (purgeLoads(current.job())) {
+      if (purgeLoads(step.request().selection(), current.job())) {
         toLoad.add(current);
       } else {
         idHolders.purge(current.job());
-        step.countOne();
+        countPurged(step, current.job(), null);
       }
     }
     if (toLoad.isEmpty()) {
@@ -83,11 +119,11 @@ public final class UnfinishedSweeps {
     }
     Set<Long> read = asRead.stream().map(JobRef::newestSequence).collect(Collectors.toSet());
     ids.forEach((sequence, id) -> {
-      List<JobRef> sameId = proposals.withId(id, found.of(id));
+      List<JobRef> sameId = proposals.withId(id, found.withUnreadable(id));
       JobRef job = step.ifSelectedAmong(sameId, sequence);
       if (job != null && read.remove(job.newestSequence())) {
         idHolders.purge(job, id.id(), loaded.get(sequence), sameId);
-        step.countOne();
+        countPurged(step, job, id.id());
       }
     });
     step.findAgain(
@@ -97,7 +133,7 @@ public final class UnfinishedSweeps {
           for (CurrentJob current : rest) {
             if (read.contains(current.job().newestSequence())) {
               idHolders.purge(current.job());
-              step.countOne();
+              countPurged(step, current.job(), null);
             } else {
               replaced.add(current);
             }

@@ -115,7 +115,7 @@ public final class DeadLetterAging {
         proposals.latestLetters().and(ids::containsKey),
         found -> {
           ids.forEach((sequence, id) -> {
-            List<JobRef> sameId = proposals.withId(id, found.of(id));
+            List<JobRef> sameId = proposals.withId(id, found.withUnreadable(id));
             for (JobRef letter : sameId) {
               if (letter.sequence() == sequence && isOverdue(letter)) {
                 idHolders.delete(letter, Objects.requireNonNull(loaded.get(sequence)), sameId);

@@ -39,6 +39,7 @@ public sealed interface Note
         Note.BackupHold,
         Note.EndsHeld,
         Note.EndsOwed,
+        Note.Recovered,
         Note.FollowedUp,
         Note.UnrecordedEnds,
         Note.Standby,
@@ -136,6 +137,19 @@ public sealed interface Note
               JobView.ofDebt(new JobKey(JobKey.hashOf(part.id()), 0), part, PartEnd.COMPLETED))
           .toList();
     }
+  }
+
+  /**
+   * The cluster's latest recovery, after which older final jobs call their parts. From cluster
+   * format 8.
+   *
+   * @param epoch the last of that shard's which is accounted for
+   * @param atMillis of a promotion or an accepted loss; 0 if there was none
+   * @param lossAtMillis of an accepted loss, on any shard
+   */
+  @Tag(7306)
+  record Recovered(int shard, long epoch, long atMillis, long lossAtMillis) implements Note {
+    public static final Recovered NEVER = new Recovered(0, 0, 0, 0);
   }
 
   /** Each lease that has made follow-ups, and after it their digest. */

@@ -80,6 +80,8 @@ public final class ShardTables {
       new KeyedTable<>(EndsHeld::backup, row -> row.untilMillis() == 0, EndsHeld::none);
   private final KeyedTable<Long, EndsOwed> endsOwed =
       new KeyedTable<>(EndsOwed::number, row -> row.batches().isEmpty(), EndsOwed::none);
+  private final KeyedTable<Boolean, Note.Recovered> recovered =
+      new KeyedTable<>(_ -> true, Note.Recovered.NEVER::equals, _ -> Note.Recovered.NEVER);
   private final KeyedTable<Long, Standby> standbys =
       new KeyedTable<>(Standby::cluster, row -> row.untilMillis() == 0, Standby::none);
   private final KeyedTable<Boolean, Mirrored> mirrored =
@@ -121,6 +123,7 @@ public final class ShardTables {
             new Listed<>(BackupHold.class, backupHolds, COPY),
             new Listed<>(EndsHeld.class, endsHeld, COPY),
             new Listed<>(EndsOwed.class, endsOwed, STAY),
+            new Listed<>(Note.Recovered.class, recovered, COPY),
             new Listed<>(Note.FollowedUp.class, followUps, COPY),
             new Listed<>(Note.UnrecordedEnds.class, unrecordedEnds, COPY),
             new Listed<>(Standby.class, standbys, COPY),
@@ -293,6 +296,10 @@ public final class ShardTables {
   /** One that does not {@linkplain BackupHold#exists exist} if there is none. */
   public BackupHold backupHold(long cut) {
     return backupHolds.get(cut);
+  }
+
+  public Note.Recovered recovered() {
+    return recovered.get(true);
   }
 
   public boolean holdsEnds() {

@@ -34,6 +34,7 @@ class ShardTablesTest {
           new Note.Used("gone", 5),
           new Note.BackupHold(1, 0, 9, 5, 0),
           new Note.EndsHeld(1, 5, 9),
+          new Note.Recovered(1, 1, 5, 5),
           owed(1),
           new Note.FollowedUp(new long[] {1, 2}),
           new Note.UnrecordedEnds(3, 5),
