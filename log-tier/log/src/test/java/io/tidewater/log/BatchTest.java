@@ -293,6 +293,23 @@ class BatchTest {
   }
 
   @Test
+  void onAFullFileSystemAColdPartLeavesNoStatusBehind() {
+    String part = add(open("f", Awaits.of(1)), 0);
+    cluster.enqueueBacklog("filler", 2_000);
+    cluster.hosts.forEach(host -> cluster.keepFull(host.drive()));
+    boolean[] isCut = {true};
+    cluster.world.network().tap((_, _, each) -> !(isCut[0] && each instanceof BatchMessage));
+    long sequence = show(part).key().sequence();
+
+    cluster.complete(part);
+
+    assertThat(requireNonNull(cluster.host(1).program().leader).store().contains(sequence))
+        .isFalse();
+    isCut[0] = false;
+    assertThat(show("f").state()).isEqualTo(State.WAITING);
+  }
+
+  @Test
   void aShardThatHasGivenABatchAwayDoesNotConfirmItsEnds() {
     int[] lastShardTold = {0};
     cluster

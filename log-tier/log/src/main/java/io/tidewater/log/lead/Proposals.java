@@ -464,8 +464,8 @@ public final class Proposals {
   }
 
   /** Logs a part's completion with the change before it, unless its status must owe that. */
-  boolean tryNoteCompletion(JobRef part) {
-    int bytes = isSplitting() ? 0 : completedParts.tryAdd(part);
+  boolean tryNoteCompletion(JobRef part, @Nullable String id) {
+    int bytes = isSplitting() ? 0 : completedParts.tryAdd(part, id);
     open().statusBytes += bytes;
     return bytes > 0;
   }

@@ -129,7 +129,7 @@ public final class Transitions {
   public void discard(JobRef found) {
     JobRef record = proposals.current(found);
     if (record != null) {
-      propose(record, decide(record, new Discard()), null, record.facts().owing(null));
+      propose(record, decide(record, new Discard()), null, record.facts().owing(null), null);
     } else {
       proposals.releaseIfRead(found);
     }
@@ -192,7 +192,8 @@ public final class Transitions {
           job,
           decision,
           null,
-          next instanceof Waiting ? facts.with(state.released(), List.of()) : facts);
+          next instanceof Waiting ? facts.with(state.released(), List.of()) : facts,
+          null);
     } else if (!facts.equals(job.facts())) {
       proposals.setFacts(job, facts);
     }
@@ -236,7 +237,8 @@ public final class Transitions {
             ? SqsMessage.namedLike(payload, standInFor(job, payload.id()))
                 .with(isMovedPart ? Lineage.OF_REMOVAL : Lineage.OF_COMPLETION)
             : null,
-        facts);
+        facts,
+        payload.id());
     hideEarlierRecords(job, payload.id(), decision);
   }
 
@@ -285,10 +287,12 @@ public final class Transitions {
 
   /** Changes that follow, up to the next job or status, commit with it. */
   private void propose(JobRef job, Decision decision, @Nullable Job standIn) {
-    propose(job, decision, standIn, job.facts());
+    propose(job, decision, standIn, job.facts(), null);
   }
 
-  private void propose(JobRef job, Decision decision, @Nullable Job standIn, BatchFacts facts) {
+  /** {@code id} is the job's, if its record has been read. */
+  private void propose(
+      JobRef job, Decision decision, @Nullable Job standIn, BatchFacts facts, @Nullable String id) {
     if (!decision.change().isTraceless()) {
       Invariants.check(job.state(), decision.change());
       proposals.beginChangeOf(job);
@@ -296,10 +300,11 @@ public final class Transitions {
         && decision.change() instanceof Exit) {
       proposals.beginChange();
     }
-    carryOut(job, decision, standIn, facts);
+    carryOut(job, decision, standIn, facts, id);
   }
 
-  private void carryOut(JobRef job, Decision decision, @Nullable Job standIn, BatchFacts known) {
+  private void carryOut(
+      JobRef job, Decision decision, @Nullable Job standIn, BatchFacts known, @Nullable String id) {
     PartEnd partEnd = MadeId.mayBePart(job.hash()) ? decision.endOfPart(job.state()) : null;
     BatchFacts facts = partEnd == null ? known : known.owing(partEnd);
     switch (decision.change()) {
@@ -316,7 +321,7 @@ public final class Transitions {
         if (facts.state() != null && decision.count() != Count.NOTHING) {
           dropBlocks(job, facts);
         }
-        boolean isNoted = partEnd == PartEnd.COMPLETED && proposals.tryNoteCompletion(job);
+        boolean isNoted = partEnd == PartEnd.COMPLETED && proposals.tryNoteCompletion(job, id);
         if (exit.epitaph() == null && exit.successor() == null) {
           noteUnrecordedEnd(job);
         }

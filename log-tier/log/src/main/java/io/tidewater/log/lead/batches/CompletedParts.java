@@ -6,6 +6,7 @@ import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.log.store.entry.Note.EndsOwed;
 import io.tidewater.log.store.tables.ShardTables;
+import io.tidewater.protocol.MadeId;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartId;
 import java.util.ArrayList;
@@ -41,15 +42,26 @@ public final class CompletedParts {
     notes.endsOwed().forEach(row -> bytes += bytesOf(row));
   }
 
+  /**
+   * Whether a part's ID is to be read before it completes, so that it can be gathered though it is
+   * cold. A status would be written to the index and deleted again, which uses up the ballast.
+   */
+  public static boolean wantsIdOf(JobRef job, ShardStore store) {
+    return MadeId.mayBePart(job.hash())
+        && store.storage().space().isPinched()
+        && !store.hot().contains(job.sequence());
+  }
+
   /** Returns about how many bytes it adds to the entry, or 0 if it cannot take the part. */
-  public int tryAdd(JobRef part) {
+  public int tryAdd(JobRef part, @Nullable String knownId) {
     if (bytes >= store.storage().fileBytesMax() / 32
         || notes.holdsEnds()
         || notes.hasStandby()
-        || !store.hot().contains(part.sequence())) {
+        || (knownId == null && !store.hot().contains(part.sequence()))) {
       return 0;
     }
-    String id = new String(store.hot().get(part.sequence()).id(), UTF_8);
+    String id =
+        knownId != null ? knownId : new String(store.hot().get(part.sequence()).id(), UTF_8);
     PartId name = PartId.parse(id, text -> handles.computeIfAbsent(text, BatchHandle::parse));
     if (name == null) {
       return 0;

@@ -8,6 +8,7 @@ import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.Proposals;
 import io.tidewater.log.lead.ShardLeader;
 import io.tidewater.log.lead.Transitions;
+import io.tidewater.log.lead.batches.CompletedParts;
 import io.tidewater.log.lead.limits.LimitGate;
 import io.tidewater.log.lead.order.KeyTurns;
 import io.tidewater.log.life.Decision;
@@ -132,6 +133,7 @@ public final class Settlement {
         || policies.get().rememberMillis(job.name()) > 0
         || policies.get().keepsFinished(job.name())
         || transitions.mayFollowRecord(job)
+        || CompletedParts.wantsIdOf(job, store)
         || !hashRange.serves(job.hash())) {
       return false;
     }
@@ -383,7 +385,8 @@ public final class Settlement {
   private boolean needsRecord(JobRef job, Decision decision) {
     return decision.leavesStandIn()
         || decision.epitaph() != null
-        || (decision.change() instanceof Decision.Exit && transitions.mayFollowRecord(job));
+        || (decision.change() instanceof Decision.Exit && transitions.mayFollowRecord(job))
+        || (decision.count() == Decision.Count.COMPLETED && CompletedParts.wantsIdOf(job, store));
   }
 
   private void reply(Pending next, boolean accepted) {
