@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.protocol.EnqueueResult;
@@ -9,6 +10,7 @@ import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,20 +160,25 @@ class DebtTest {
   @Test
   void aDebtorThatLeadsKnowsTheLongIdsOfWhatItOwes() {
     String prefix = "an-id-that-is-longer-than-any-that-the-index-has-room-for-";
-    haveASlowSpell("second-");
-    cluster.enqueueBacklog(prefix, 600);
     var user = new ShardUser(cluster);
-    user.run(prefix + 100, Outcome.Action.FAIL_PERMANENTLY);
+    haveASlowSpell("second-");
+    cluster.enqueueBacklog("before-", 200);
+    IntStream.range(0, 40).forEach(i -> user.enqueue(prefix + i, "old".repeat(300)));
     cluster.enqueueBacklog("later-", 1_000);
+    List<Long> used = Stream.of(38, 39).map(i -> user.show(prefix + i).key().sequence()).toList();
+    user.run(prefix + 38, Outcome.Action.FAIL_PERMANENTLY);
     makeTheDebtorLead();
+    cluster.enqueue("next");
+    var store = requireNonNull(cluster.host(3).program().leader).store();
+    assertThat(used).allMatch(store.debt()::contains);
 
-    assertThat(cluster.enqueue(prefix + 101)).isEqualTo(EnqueueResult.Status.DUPLICATE);
-    assertThat(on(3).trouble()).doesNotContain("damaged");
-    assertThat(user.edit(prefix + 100, "new", 0)).isEqualTo(EnqueueResult.Status.SAVED);
-    cluster.complete(prefix + 100);
+    assertThat(user.edit(prefix + 38, "new", 0)).isEqualTo(EnqueueResult.Status.SAVED);
+    assertThat(user.enqueue(prefix + 39, "again")).isEqualTo(EnqueueResult.Status.DUPLICATE);
+    assertThat(store.hasDamage()).isFalse();
+    cluster.complete(prefix + 38);
     user.sweep(Operation.REDRIVE, ShardUser.ALL);
 
-    assertThat(user.show(prefix + 100).state())
+    assertThat(user.show(prefix + 38).state())
         .as("the replaced payload")
         .isEqualTo(JobView.State.DEAD);
   }
