@@ -11,3 +11,5 @@
 **Test.** `BatchTest.onAFullFileSystemAColdPartLeavesNoStatusBehind`.
 
 **Cost.** Only on a full disk: such a completion waits for that read.
+
+**Result.** In one rerun all 200,000 completed, with 22 MB of ballast left on each node, and the final job was offered.
