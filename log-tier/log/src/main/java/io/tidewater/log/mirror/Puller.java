@@ -92,6 +92,20 @@ final class Puller {
     arrived = null;
   }
 
+  /** Goes on as if the page that has come had only its records of finished jobs. */
+  void takeOnlyFinished(Arrived page) {
+    Cursor from = page.from;
+    cursor =
+        new Cursor(
+            from.source(),
+            from.haveBelow(),
+            page.page.next().finishedBelow(),
+            from.sinceIndex(),
+            from.untilIndex(),
+            from.changedBelow());
+    arrived = null;
+  }
+
   /** Drops the page that has come, and asks for it anew after a while. */
   void refuse(Arrived page) {
     cursor = page.from;

@@ -218,13 +218,25 @@ public final class StandbyShard {
       return;
     }
     lacksRoom = !hasRoomFor(next);
-    if (lacksRoom) {
+    if (lacksRoom && isBehindOnFinished(next, state)) {
+      pages.takeOnlyFinished(next);
+      isBusy = true;
+      leader.proposeImport(List.of(), Changes.ofNotes(next.page().finished()), this::endStep);
+    } else if (lacksRoom) {
       LOG.debug("shard {} has no room for a page", store.shard());
       pages.refuse(next);
     } else {
       pages.take();
       log(next, state);
     }
+  }
+
+  /** No delta comes until those are level, and they have a room of their own. */
+  private static boolean isBehindOnFinished(Arrived next, Mirrored state) {
+    Cursor after = next.page().next();
+    return next.page().delta() == null
+        && after.finishedBelow() > next.from().finishedBelow()
+        && Objects.equals(after.source(), state.source());
   }
 
   /** A full standby takes what leaves it with fewer jobs, or it could never follow a drain. */

@@ -14,6 +14,7 @@ import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Outcome;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.batch.BatchHandle;
 import io.tidewater.protocol.batch.PartId;
@@ -409,6 +410,7 @@ class StandbyTest extends PrimaryAndStandby {
       primary.call(core -> core.report(done, Caller.PATIENT)).join();
     }
     await(() -> standby.stats().finished().records() == 300, standby);
+    primary.set(Jobs.typeOf(Kind.PLAIN), PolicyChange.DELETE);
     enqueue(6_000, 1_000);
     world.runFor(20_000);
 
@@ -417,7 +419,22 @@ class StandbyTest extends PrimaryAndStandby {
     world.runFor(20_000);
 
     assertThat(primary.stats().finished().dropped()).isZero();
-    assertThat(standby.stats().finished().records()).isGreaterThanOrEqualTo(300);
+    assertThat(standby.stats().finished().records()).isEqualTo(300);
+  }
+
+  @Test
+  void aFullStandbyFollowsADrainThatLeavesManyFinishedJobs() {
+    Region standby = standbyWith(4 << 20);
+    primary.set(Jobs.typeOf(Kind.PLAIN), Policy.EMPTY.withKeepFinished(600_000L));
+    enqueue(6_000, 1_000);
+    await(() -> standby.status().troubles().toString().contains("no room"), standby);
+
+    world.network().partition(primary.ids(), standby.ids());
+    purge();
+    world.network().heal();
+
+    awaitCopy(standby);
+    await(() -> unfinishedIn(standby) == 0, standby);
   }
 
   @Test
