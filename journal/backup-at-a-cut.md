@@ -25,6 +25,25 @@ The answer to a mark waits for no commit. The answer to the resumption does, whi
 | One hold for a shard | The first design. A backup would wait 45 s behind a killed one, and two could each hold some shards. A list in the status cost little more |
 | Drop the hold when the disk is full | Chosen, once it keeps a quarter of the shard. It was left out at first, as a full cluster most needs its backup to end. But a drained cluster would then refuse jobs for as long as a slow backup ran |
 
+## What a cut costs
+
+Three nodes with three shards, the load and the measuring program shared four cores of a machine that was overloaded by other work. 2,000 jobs of 500 bytes a second were enqueued and completed. Spells of five seconds alternated, with no cuts and with one cut after another, 100 ms apart.
+
+| Spell | Cuts | Void | A cut's three rounds: median, longest | Enqueues: median, 99%, longest |
+|---|---|---|---|---|
+| 1 | 0 | | | 20, 55, 81 ms |
+| 2 | 16 | 0 | 147, 477 ms | 31, 137, 179 ms |
+| 3 | 0 | | | 20, 80, 106 ms |
+| 4 | 25 | 0 | 56, 123 ms | 17, 55, 73 ms |
+| 5 | 0 | | | 17, 54, 83 ms |
+| 6 | 29 | 0 | 51, 120 ms | 16, 48, 66 ms |
+
+None of 70 cuts was void, and only the first spell of them showed in the enqueues. Two of the three rounds wait for a commit, so the pause is shorter than those times. It was not timed apart. Nor was a cut tried at the full rate, among many shards, or with a standby's bound of 50 ms. What a hold costs a drain, which then writes a status for each job, was not measured either.
+
+## What the simulator finds
+
+Its backups passed 12 of 12 seeds on release 0.5.0. With trees that fan out across shards, remembered IDs and redrives (`FanOuts`), that release fails all 12: ten with two follow-ups for one step, and two with a lost one. With the cut, 24 of 24 pass.
+
 ## Wrong guesses
 
 - A renewal was at first kept only in the leader's memory, and a new leader gave each hold its whole time again. A test with two changes of leader then freed its room after 55 s and not 45. The end is now logged.
