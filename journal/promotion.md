@@ -31,6 +31,13 @@ Nothing new is stored but two labels of `Mirroring` and one of `Replaced`, which
 - A shard that a node of 0.5.0 leads reports nothing, so it does not split, and an unforced promotion waits with the primary open.
 - A control leader on 0.5.0 writes `PROMOTED` early, as it did. Upgraded shards then still wait for their last snapshots.
 
+Two runs rolled real nodes from the built 0.5.0, with a primary of three, a standby of one and a light load, and then promoted.
+
+| Upgraded | Formats of primary and standby | Lost |
+|---|---|---|
+| The primary, and then the standby | 7 and 7 in between, and `raise-format` was refused. Then 8 and 8 | 0 of 733 |
+| Only the standby | 7 and 8. The command of 0.5.0 was refused | 0 of 271 |
+
 ## Wrong guesses
 
 - A page that completed a snapshot at first set the next size to eight times its own. The short last page of a long round then cut 32 MB to 4 MB. It now shrinks by a quarter at most.
