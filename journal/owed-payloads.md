@@ -96,7 +96,7 @@ That left a holder that misses over 16 terms while the debt stands. It was a rea
 | Keep only the place of the last cut entry | Not built. One place is enough, but consensus cannot tell a cut entry from another, and a restart would have to work it out again from the index |
 | **Forget old ends only while the replica lacks nothing, or a majority of others has it all** | Nothing is cut otherwise, so the ends that matter are then the oldest. Past 64, the newer ones give way |
 
-A replica that is passed cut entries by a debtor could still need an end that gave way, by reading. That takes over 48 terms within the leader's log, and a disk that has already been lost.
+A replica that is passed cut entries by a debtor could still need an end that gave way, and so could a debtor that restarted. [Both were shown and mended later](bugs/term-end-gives-way.md).
 
 ## Planted mistakes
 

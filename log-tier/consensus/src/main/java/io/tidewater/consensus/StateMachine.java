@@ -72,6 +72,11 @@ public interface StateMachine {
     return null;
   }
 
+  /** Whether that entry is one that {@link #cut} made. */
+  default boolean isCut(byte[] data) {
+    return false;
+  }
+
   /** Whether it owes a payload that it still needs, and that a peer may have. */
   default boolean owesPayloads() {
     return false;

@@ -239,7 +239,8 @@ public final class DigestMachine implements StateMachine {
     return owed.headSet(index, true).stream().mapToLong(Long::longValue);
   }
 
-  private static boolean isCut(byte[] data) {
+  @Override
+  public boolean isCut(byte[] data) {
     return data.length == CUT_BYTES && ByteBuffer.wrap(data).getLong() == CUT_MARK;
   }
 

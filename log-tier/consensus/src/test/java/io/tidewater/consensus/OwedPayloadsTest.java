@@ -2,7 +2,11 @@ package io.tidewater.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.consensus.raft.RaftMessage;
+import io.tidewater.world.Drive;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** Node 1 leads and needs node 2, so node 3 is the spare. No payload is ever finished with. */
 class OwedPayloadsTest {
@@ -194,5 +198,93 @@ class OwedPayloadsTest {
     cluster.world.runFor(1_500);
     assertThat(cluster.machine(2, 1).lacksPayloads()).isTrue();
     assertThat(cluster.machine(3, 1).lacksPayloads()).isFalse();
+  }
+
+  /** Node 1 leads afterwards, and every log still has all of those terms. */
+  private static void passManyTerms(Cluster cluster) {
+    cluster.stopLoad();
+    for (int term = 0; term < 70; term++) {
+      int next = term % 2 == 0 ? 2 : 1;
+      cluster.aim(1, List.of(1, 2, 3), next);
+      cluster.await("the other leads", () -> cluster.leader(1) == next, 15_000);
+      cluster.world.runFor(100);
+    }
+  }
+
+  /** Returns the last entry, which node 3 owes, and which node 2 does not know to be committed. */
+  private static long runUpADebtAndLoseNodeTwo(Cluster cluster) {
+    cluster.machine(3, 1).paying = false;
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(SLOW_MICROS));
+    cluster.startLoad(1, 20_000);
+    cluster.await("node 3 owes", () -> cluster.machine(3, 1).owedCount() > 10, 5_000);
+    cluster.stopLoad();
+    cluster.world.runFor(500);
+    cluster.host(2).powerLoss();
+    cluster.nodes().forEach(node -> cluster.host(node).drive().setLatencyMicros(300));
+    cluster.aim(1, List.of(1, 2, 3), 0);
+    return cluster.history(1).last();
+  }
+
+  private static void handOverTo(Cluster cluster, int next) {
+    cluster.world.runFor(11_000);
+    cluster.consensus(cluster.leader(1)).handOver();
+    cluster.await("node " + next + " leads", () -> cluster.leader(1) == next, 5_000);
+  }
+
+  /** A node that restarts must hear from both peers, so node 2 is up just long enough for that. */
+  private static void restartBesideNodeTwo(Cluster cluster, int node, Consumer<Drive> meanwhile) {
+    AtomicBoolean isBrief = new AtomicBoolean(true);
+    cluster
+        .world
+        .network()
+        .tap((_, to, sent) ->
+            !isBrief.get()
+                || to != 2
+                || ((ConsensusMessage) sent)
+                    .messages().stream().allMatch(RaftMessage.RecoveryRequest.class::isInstance));
+    cluster.host(2).start();
+    cluster.restart(node, meanwhile);
+    cluster.machine(node, 1).paying = false;
+    cluster.world.runFor(5_000);
+    cluster.host(2).powerLoss();
+    cluster.world.runFor(1_000);
+    isBrief.set(false);
+  }
+
+  private static void bringNodeTwoBackBehindTheLog(Cluster cluster) {
+    cluster.commit(1, 120, 200_000);
+    cluster.host(2).start();
+    cluster.await("node 2 catches up", () -> cluster.machine(2, 1).catchUps > 0, 10_000);
+  }
+
+  @Seeds
+  void aHolderKeepsItsCopiesThoughTheDebtorRestartedWithManyTermsInItsLog(long seed) {
+    Cluster cluster = underLoad(seed, 3, 300);
+    passManyTerms(cluster);
+    long last = runUpADebtAndLoseNodeTwo(cluster);
+    List.of(3, 1, 3, 1).forEach(next -> handOverTo(cluster, next));
+    restartBesideNodeTwo(cluster, 3, _ -> {});
+    if (cluster.leader(1) != 3) {
+      handOverTo(cluster, 3);
+    }
+
+    bringNodeTwoBackBehindTheLog(cluster);
+
+    assertThat(fewestCopies(cluster, last)).isEqualTo(2);
+  }
+
+  @Seeds
+  void soItDoesIfTheLeaderWasFedThoseTermsByTheDebtor(long seed) {
+    Cluster cluster = underLoad(seed, 3, 300);
+    var old = cluster.host(1).drive().snapshot();
+    passManyTerms(cluster);
+    long last = runUpADebtAndLoseNodeTwo(cluster);
+    List.of(3, 1, 3).forEach(next -> handOverTo(cluster, next));
+    restartBesideNodeTwo(cluster, 1, drive -> drive.rollBackTo(old));
+    handOverTo(cluster, 1);
+
+    bringNodeTwoBackBehindTheLog(cluster);
+
+    assertThat(fewestCopies(cluster, last)).isEqualTo(1);
   }
 }

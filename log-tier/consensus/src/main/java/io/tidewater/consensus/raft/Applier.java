@@ -64,6 +64,10 @@ final class Applier {
     return machine().cut(abridged);
   }
 
+  boolean isCut(Entry entry) {
+    return entry.kind() == Entry.Kind.PROPOSAL && machine().isCut(entry.data());
+  }
+
   boolean owesPayloads() {
     return machine().owesPayloads();
   }

@@ -276,7 +276,14 @@ final class Follower {
       LOG.debug("Group {} drops its uncommitted entries from {}", store.group(), index + 1);
       store.truncateAfter(index);
     }
-    lacking.subList(0, admitted).forEach(replica::append);
+    for (Entry entry : lacking.subList(0, admitted)) {
+      replica.append(entry);
+      // A debtor passes on its own cut entries, and its heartbeats cannot say that a debt may
+      // stand.
+      if (entry.term() < store.term() && replica.applier().isCut(entry)) {
+        store.noteCutEntry();
+      }
+    }
     matched = Math.max(matched, index + admitted);
     ackDue |= admitted < lacking.size();
   }

@@ -14,8 +14,31 @@ public final class TermEnds {
 
   private final TreeMap<Long, Long> indexByTerm = new TreeMap<>();
 
+  /** The log may still have earlier terms, whose ends would crowd out one that is needed. */
+  private long firstTerm;
+
+  /** Takes the ends that were saved. Earlier ones had been let go. */
+  public void restore(List<Position> saved) {
+    saved.forEach(this::add);
+    firstTerm = saved.isEmpty() ? 0 : saved.getFirst().term();
+  }
+
+  /**
+   * When that entry was cut, a majority had it and every payload before it. So its term's end is
+   * all that those holders need, and must be the oldest. Returns whether that is news.
+   */
+  public boolean startAt(Position cut) {
+    if (cut.term() == firstTerm) {
+      return false;
+    }
+    firstTerm = cut.term();
+    indexByTerm.headMap(firstTerm).clear();
+    add(cut);
+    return true;
+  }
+
   public void add(Position committed) {
-    if (committed.index() > 0) {
+    if (committed.index() > 0 && committed.term() >= firstTerm) {
       indexByTerm.merge(committed.term(), committed.index(), Math::max);
     }
     if (indexByTerm.size() > TERMS_MAX) {

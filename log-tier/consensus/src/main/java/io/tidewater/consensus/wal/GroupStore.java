@@ -79,6 +79,13 @@ public final class GroupStore {
     termEnds.keepOnlyRecent(applied);
   }
 
+  /** The last entry of the log is a cut one. See {@link TermEnds#startAt}. */
+  public void noteCutEntry() {
+    if (termEnds.startAt(log.end())) {
+      version++;
+    }
+  }
+
   private void noteCommitPosition() {
     if (commit >= log.base()) {
       termEnds.add(log.positionAt(commit));
@@ -119,7 +126,7 @@ public final class GroupStore {
 
   /** The log, which recovery has filled, is on disk. */
   void recovered(HardState saved, long savedCommit, long savedCheckpoint, List<Position> ends) {
-    ends.forEach(termEnds::add);
+    termEnds.restore(ends);
     savesTermEnds = !ends.isEmpty();
     hardState = saved;
     version++;
