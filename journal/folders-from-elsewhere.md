@@ -14,6 +14,6 @@ Such files were also asked which jobs had finished, and what a shard's last term
 The mark is made before the folder and deleted after it, so no crash leaves one of the node's own without it. A start deletes marks that have no folder.
 Earlier releases made none, so a start below format 7 marks every folder that names no other cluster. Those releases would have taken it at their next start too.
 
-**What it leaves.** A copy of a cluster that was started for a drill has the same ID, and passes. Only a start checks, which is also the only time that a node reads `damaged/`.
+**What it leaves.** A copy of a cluster that was started for a drill has the same ID, and passed [until its addresses were compared too](bugs/drill-files-pass-for-own.md). Only a start checks, which is also the only time that a node reads `damaged/`.
 
 **Test.** `AddedFoldersTest`, and `SalvagedJobsTest` on real nodes.

@@ -213,6 +213,11 @@ public record SetAside(Disk disk, String folder) {
     return disk.list("").contains(ownMark());
   }
 
+  /** Whether an operator put it here. The node's own folders never have a {@code control/}. */
+  public boolean isAdded() throws IOException {
+    return !disk.list(folder + "/control").isEmpty();
+  }
+
   public void noteOwn() throws IOException {
     disk.open(ownMark()).close();
     disk.syncFolder("");

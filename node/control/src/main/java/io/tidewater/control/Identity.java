@@ -28,8 +28,7 @@ record Identity(int node, long clusterId) {
         known != null
             ? known
             : new Identity(wantedId != 0 ? wantedId : random.nextInt(1, 1_000_000_000), 0);
-    AddedFolders.check(
-        disk, identity, cached == null ? ClusterMap.FORMAT_MAX : cached.map().formatVersion());
+    AddedFolders.check(disk, identity, cached == null ? ClusterMap.NONE : cached.map());
     if (!identity.equals(stored)) {
       try {
         FILE.write(disk, cached == null ? 1 : cached.map().formatVersion(), identity);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.platform.SetAside;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Records;
 import io.tidewater.world.Drive;
 import java.io.IOException;
 import java.util.Set;
@@ -41,6 +42,28 @@ class AddedFoldersTest {
   }
 
   @Test
+  void soDoThoseOfACopyOfTheClusterThatRanElsewhere() throws IOException {
+    addFiles();
+    addMap(
+        map.withMembers(
+            map.members().stream().map(each -> each.movedTo("drill-" + each.address())).toList()));
+
+    assertStops("a copy of the cluster");
+  }
+
+  @Test
+  void thoseWithAMapOfThisClusterAreTaken() throws IOException {
+    addFiles();
+    addMap(
+        map.withMembers(
+            map.members().stream()
+                .map(each -> each.id() == 1 ? each : each.movedTo("old-" + each.address()))
+                .toList()));
+
+    start();
+  }
+
+  @Test
   void thoseOfARemovedNodeAreTaken() throws IOException {
     addFiles();
     addIdentity(map.clusterId());
@@ -65,7 +88,10 @@ class AddedFoldersTest {
   void aFolderThatAnEarlierReleaseLeftIsTakenAtTheUpgradeAndAfterIt() throws IOException {
     addFiles();
 
-    AddedFolders.check(drive, new Identity(2, map.clusterId()), 6);
+    AddedFolders.check(
+        drive,
+        new Identity(2, map.clusterId()),
+        Records.with(ClusterMap.class, map, "formatVersion", 6));
 
     start();
   }
@@ -76,6 +102,10 @@ class AddedFoldersTest {
 
   private void addIdentity(long clusterId) throws IOException {
     Identity.FILE.under(FOLDER).write(drive, ClusterMap.FORMAT_MAX, new Identity(9, clusterId));
+  }
+
+  private void addMap(ClusterMap theirs) throws IOException {
+    MapCache.FILE.under(FOLDER).write(drive, ClusterMap.FORMAT_MAX, new MapCache.Saved(3, theirs));
   }
 
   private void start() throws IOException {

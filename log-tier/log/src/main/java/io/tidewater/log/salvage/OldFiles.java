@@ -25,6 +25,7 @@ final class OldFiles {
   private final SetAside aside;
   private final OldLog log;
   private final boolean logOnly;
+  private final boolean added;
   private final Set<Integer> shards = new TreeSet<>();
   private final Map<String, Set<Integer>> doneBySegment = new HashMap<>();
   private final Set<Integer> movingAtStart;
@@ -39,6 +40,7 @@ final class OldFiles {
     this.aside = aside;
     log = new OldLog(aside.disk(), aside.folder());
     logOnly = aside.isLogOnly();
+    added = aside.isAdded();
     movingAtStart = aside.moving();
     shards.addAll(OldJobs.shardsIn(aside, log));
     shards.removeAll(aside.done());
@@ -61,6 +63,14 @@ final class OldFiles {
     return aside.folder();
   }
 
+  /**
+   * Whether an operator put them here. They may then be from a copy of the cluster, whose terms and
+   * job numbers are the same as this one's, and mean other jobs.
+   */
+  boolean areAdded() {
+    return added;
+  }
+
   synchronized Set<Integer> shards() {
     return new TreeSet<>(shards);
   }
@@ -75,7 +85,7 @@ final class OldFiles {
 
   /** Whether the index went here while the shard's log ended in this term or a later one. */
   boolean tookIndexOf(int shard, long lastTerm) {
-    return !logOnly && log.lastTerm(shard) >= lastTerm;
+    return !logOnly && !added && log.lastTerm(shard) >= lastTerm;
   }
 
   /** For each shard that has been {@linkplain #read read}. */

@@ -180,7 +180,7 @@ public final class Salvage implements SetAsideFiles {
     outOfRoom = isOutOfRoom;
     aboutToBeCut.clear();
     setAsideIfDiverged(groups);
-    folders.forEach(folder -> folder.unfinished.values().removeIf(ShardSalvage::isDone));
+    folders.forEach(folder -> folder.unfinished.values().removeIf(ShardSalvage::willBeReadNoMore));
     size.tick(pending.removeIf(ShardSalvage::isDone) || isRunning());
     for (ShardSalvage each : pending) {
       Group group = groups.get(each.shard());

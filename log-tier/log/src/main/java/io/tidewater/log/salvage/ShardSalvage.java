@@ -27,6 +27,8 @@ final class ShardSalvage {
     ASKING,
     SALVAGING,
     DELETING,
+    /** Added files of a shard that has lost nothing. They wait for the operator. */
+    UNNEEDED,
     DONE
   }
 
@@ -62,6 +64,10 @@ final class ShardSalvage {
     return stage == Stage.DONE;
   }
 
+  boolean willBeReadNoMore() {
+    return stage == Stage.DONE || stage == Stage.UNNEEDED;
+  }
+
   boolean isReleased() {
     return stage == Stage.DELETING || stage == Stage.DONE;
   }
@@ -71,6 +77,10 @@ final class ShardSalvage {
   }
 
   String describe(boolean outOfRoom) {
+    if (stage == Stage.UNNEEDED) {
+      return "the added files in %s are kept unread, as the shard has had no loss accepted since. Once no salvage is under way, stop the node and move that folder out"
+          .formatted(files.name());
+    }
     return isSalvaging()
         ? "salvaging jobs from %s: %d so far%s"
             .formatted(
@@ -98,7 +108,8 @@ final class ShardSalvage {
   void deleteReplaced(Group group, long storedBelow, Topology topology, Runnable done) {
     long term = files.lastTerm(shard);
     // Numbers mean the same jobs only within one history.
-    boolean sameHistory = group.term() >= term && !group.acceptedLossSince(term);
+    boolean sameHistory =
+        !files.areAdded() && group.term() >= term && !group.acceptedLossSince(term);
     if (stage == Stage.ASKING && !busy && sameHistory && storedBelow > replacedBelow) {
       moving = true;
       protect(group);
@@ -111,9 +122,9 @@ final class ShardSalvage {
     }
   }
 
-  /** That of the old log, or 0 once any of the files may have been deleted. */
+  /** That of the old log, or 0 if the files were added, or any may have been deleted. */
   long intactTerm() {
-    return stage == Stage.ASKING && !moving ? files.lastTerm(shard) : 0;
+    return stage == Stage.ASKING && !moving && !files.areAdded() ? files.lastTerm(shard) : 0;
   }
 
   /** Null until they have been read, which this begins. */
@@ -134,7 +145,7 @@ final class ShardSalvage {
       case ASKING -> ask(topology);
       case SALVAGING -> salvage(topology);
       case DELETING -> inBackground(() -> files.letGo(shard), _ -> stage = Stage.DONE);
-      case DONE -> {}
+      case UNNEEDED, DONE -> {}
     }
   }
 
@@ -154,13 +165,23 @@ final class ShardSalvage {
     switch (answer) {
       case LogMessage.Restored restored -> sender.receive(restored);
       case LogMessage.LossAnswer loss when stage == Stage.ASKING && loss.id() == queryId -> {
-        stage = loss.lossAccepted() ? Stage.SALVAGING : Stage.DELETING;
-        LOG.info(
-            loss.lossAccepted()
-                ? "Shard {} went on without the jobs in {}, which are now salvaged"
-                : "Shard {} has lost nothing, so its files in {} are deleted",
-            shard,
-            files.name());
+        if (loss.lossAccepted()) {
+          stage = Stage.SALVAGING;
+          LOG.info(
+              "Shard {} went on without the jobs in {}, which are now salvaged",
+              shard,
+              files.name());
+        } else if (files.areAdded()) {
+          stage = Stage.UNNEEDED;
+          LOG.warn(
+              "Shard {} has lost nothing, so the added files in {} stay unread",
+              shard,
+              files.name());
+        } else {
+          stage = Stage.DELETING;
+          LOG.info(
+              "Shard {} has lost nothing, so its files in {} are deleted", shard, files.name());
+        }
       }
       case LogMessage.LossAnswer _ -> {}
     }
