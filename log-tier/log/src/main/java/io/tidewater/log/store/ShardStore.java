@@ -86,6 +86,8 @@ public final class ShardStore {
   private final DueCounts due;
   private final Strays strays;
 
+  private final UnreadableSpills unreadableSpills = new UnreadableSpills(this);
+
   /** As of the last checkpoint. */
   private Rows.Shard durable =
       new Rows.Shard(
@@ -588,7 +590,7 @@ public final class ShardStore {
         unspilled.bytes(),
         cold.fileBytes(),
         writingBytes + deletingBytes,
-        cold.fileBytes() - cold.copiedLiveBytes(),
+        cold.fileBytes() - cold.copiedLiveBytes() - unreadableSpills.garbageBytes(),
         0,
         unspilled.jobs() + spilled.jobs(),
         ShardIndex.bytesForStatuses(
@@ -734,6 +736,10 @@ public final class ShardStore {
   /** A placeholder has no ID, and is found by its hash only once it is cold. */
   public boolean hasHotPlaceholder() {
     return lastPlaceholder != 0 && hot.contains(lastPlaceholder);
+  }
+
+  public UnreadableSpills unreadableSpills() {
+    return unreadableSpills;
   }
 
   public void noteDamaged(Collection<Long> sequences) {

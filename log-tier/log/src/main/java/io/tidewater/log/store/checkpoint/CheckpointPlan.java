@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param touched files with finished jobs or new statuses, and those to rewrite
  * @param rewrite neighbouring files to be replaced by one
  * @param onlyCopy no peer could supply a record that it fails to read
+ * @param mends see {@link Compaction#mends}
  */
 record CheckpointPlan(
     Rows.Shard shard,
@@ -35,7 +36,8 @@ record CheckpointPlan(
     ColdLines.Step lines,
     DueCounts.Step due,
     SqsCalls.Step sqsCalls,
-    boolean onlyCopy) {
+    boolean onlyCopy,
+    boolean mends) {
   /** Only the final numbers of {@code file} may be read in the background. */
   record Touched(SpillFile file, SpillFile copy) {}
 }

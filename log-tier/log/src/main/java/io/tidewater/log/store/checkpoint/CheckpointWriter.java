@@ -40,6 +40,20 @@ final class CheckpointWriter {
     }
   }
 
+  /** The files to be rewritten have the only copies of jobs that cannot be read now. */
+  static final class UnreadableJobsException extends IOException {
+    private final long[] jobs;
+
+    UnreadableJobsException(List<Long> jobs) {
+      super(jobs.size() + " jobs lie in blocks that cannot be read");
+      this.jobs = jobs.stream().mapToLong(job -> job).toArray();
+    }
+
+    List<Long> jobs() {
+      return LongStream.of(jobs).boxed().toList();
+    }
+  }
+
   private final List<Index.Change> changes = new ArrayList<>();
   private final ColdLanes.Step lanes;
   private final Strays.Step strays;
@@ -126,7 +140,7 @@ final class CheckpointWriter {
       if (!plan.spill().isEmpty()) {
         spill();
       }
-    } catch (DiskFullException e) {
+    } catch (DiskFullException | UnreadableJobsException e) {
       for (long file = shardRow.nextFile(); file < nextFile; file++) {
         store.storage().platform().disk().delete(SpillNames.of(store.shard(), file));
       }
@@ -282,7 +296,11 @@ final class CheckpointWriter {
           file.isPlain(slot.sequence()),
           slot.tenantIfAny());
     }
-    plan.slots().add(file, writer.write(damaged), _ -> file.id(), changes);
+    List<Rows.Slot> slots = writer.write(damaged);
+    if (!writer.unreadable().isEmpty() && !plan.mends()) {
+      throw new UnreadableJobsException(writer.unreadable());
+    }
+    plan.slots().add(file, slots, _ -> file.id(), changes);
     changes.add(index.put(file.toRow()));
     rewritten = file;
   }

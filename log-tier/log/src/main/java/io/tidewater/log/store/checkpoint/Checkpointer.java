@@ -201,6 +201,7 @@ public final class Checkpointer {
     if (!wanted && !routine) {
       return;
     }
+    store.unreadableSpills().review();
     List<SpillFile> rewrite = routine ? Compaction.choose(store) : List.of();
     long rewriteBytes =
         rewrite.stream().mapToLong(file -> Compaction.bytesToWrite(store, file)).sum();
@@ -293,7 +294,8 @@ public final class Checkpointer {
             lines,
             due,
             sqsCalls,
-            group.voters().size() == 1);
+            group.voters().size() == 1,
+            Compaction.mends(store, rewrite));
     CheckpointAdoption adoption = new CheckpointAdoption(store, plan);
     running = true;
     statusesWanted = false;
@@ -312,7 +314,9 @@ public final class Checkpointer {
                           commit(written, () -> adopt(adoption, written, installing));
                         })),
             failure -> {
-              if (!(failure instanceof CheckpointWriter.CannotLinkException)) {
+              if (failure instanceof CheckpointWriter.UnreadableJobsException unreadable) {
+                store.unreadableSpills().keep(rewrite, unreadable.jobs());
+              } else if (!(failure instanceof CheckpointWriter.CannotLinkException)) {
                 noteFull(failure);
               }
               store.storage().kept().endCheckpoint(store.shard());

@@ -27,7 +27,7 @@ final class Compaction {
       }
     }
     List<SpillFile> condemned = store.storage().kept().condemnedIn(store.cold());
-    if (!condemned.isEmpty()) {
+    if (!condemned.isEmpty() && condemned.stream().noneMatch(SpillFile::isUnreadable)) {
       return condemned;
     }
     boolean urgent = store.storage().space().needsCompaction();
@@ -58,6 +58,7 @@ final class Compaction {
         if (file.kept() != null
             || file.sweptAtMillis() > quietBefore
             || file.awaitsTrim()
+            || file.isUnreadable()
             || (tooLarge && to > from)) {
           break;
         }
@@ -71,6 +72,12 @@ final class Compaction {
     return List.copyOf(best);
   }
 
+  /** Whether the rewrite is what makes fetched or salvaged records durable, so it cannot wait. */
+  static boolean mends(ShardStore store, List<SpillFile> files) {
+    return files.stream()
+        .anyMatch(file -> !store.loose().between(file.first(), file.last()).isEmpty());
+  }
+
   /** At most, since only those of its owed records are written that have been fetched. */
   static long bytesToWrite(ShardStore store, SpillFile file) {
     return file.liveBytes() + Math.min(file.owedBytes(), store.loose().bytes());
@@ -81,7 +88,9 @@ final class Compaction {
     long garbageBytes = 0;
     for (SpillFile file : store.cold().filesByFirst().values()) {
       garbageBytes +=
-          file.kept() != null || file.awaitsTrim() ? 0 : file.sizeBytes() - file.liveBytes();
+          file.kept() != null || file.awaitsTrim() || file.isUnreadable()
+              ? 0
+              : file.sizeBytes() - file.liveBytes();
     }
     return garbageBytes > store.cold().copiedLiveBytes() / 2 + store.storage().fileBytesMax();
   }

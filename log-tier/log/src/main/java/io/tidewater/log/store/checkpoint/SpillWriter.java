@@ -47,6 +47,7 @@ final class SpillWriter {
   private final boolean onlyCopy;
   private final List<Extent> sources = new ArrayList<>();
   private final List<Rows.Slot> unplaced = new ArrayList<>();
+  private final List<Long> unreadable = new ArrayList<>();
 
   SpillWriter(ShardStore store, SpillFile file, boolean onlyCopy) {
     this.onlyCopy = onlyCopy;
@@ -134,6 +135,11 @@ final class SpillWriter {
     return slots;
   }
 
+  /** Of an only copy: the damaged records that {@link #write} met where a read had failed. */
+  List<Long> unreadable() {
+    return unreadable;
+  }
+
   private boolean isOwed(long sequence) {
     return file.owed().contains(file.bit(sequence));
   }
@@ -186,6 +192,7 @@ final class SpillWriter {
             System.arraycopy(
                 bytes, offset, image, offsetOf(extent.sequence(), slots), extent.length());
     RecordReader reader = store.reader();
-    damaged.addAll(onlyCopy ? reader.readForGood(records, copy) : reader.read(records, copy));
+    damaged.addAll(
+        onlyCopy ? reader.readForGood(records, copy, unreadable::add) : reader.read(records, copy));
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,7 +88,7 @@ public final class RecordReader {
 
   /** Returns the numbers of the records that are damaged, owed or cannot be read. */
   public List<Long> read(List<Extent> extents, Visitor visitor) {
-    return read(extents, visitor, /* forGood= */ false);
+    return read(extents, visitor, /* forGood= */ false, _ -> {});
   }
 
   /**
@@ -95,10 +96,16 @@ public final class RecordReader {
    * stops the node, where {@link #read} would report damage.
    */
   public List<Long> readForGood(List<Extent> extents, Visitor visitor) {
-    return read(extents, visitor, /* forGood= */ true);
+    return readForGood(extents, visitor, _ -> {});
   }
 
-  private List<Long> read(List<Extent> extents, Visitor visitor, boolean forGood) {
+  /** Also tells which of the damaged records were in a read that met an unreadable block. */
+  public List<Long> readForGood(List<Extent> extents, Visitor visitor, LongConsumer unreadable) {
+    return read(extents, visitor, /* forGood= */ true, unreadable);
+  }
+
+  private List<Long> read(
+      List<Extent> extents, Visitor visitor, boolean forGood, LongConsumer unreadable) {
     List<Extent> stored = new ArrayList<>(extents.size());
     List<Long> damaged = new ArrayList<>();
     for (Extent extent : extents) {
@@ -116,7 +123,7 @@ public final class RecordReader {
     stored.sort(Extent.BY_PLACE);
 
     for (int from = 0; from < stored.size(); ) {
-      from = readFile(stored, from, visitor, damaged, forGood);
+      from = readFile(stored, from, visitor, damaged, forGood, unreadable);
     }
     return damaged;
   }
@@ -197,7 +204,12 @@ public final class RecordReader {
 
   /** Reads those that lie in the same file as the first, and returns where they end. */
   private int readFile(
-      List<Extent> extents, int first, Visitor visitor, List<Long> damaged, boolean forGood) {
+      List<Extent> extents,
+      int first,
+      Visitor visitor,
+      List<Long> damaged,
+      boolean forGood,
+      LongConsumer unreadable) {
     long id = extents.get(first).file();
     try (ReadableFile file = id == IN_WAL ? null : open(SpillNames.of(shard, id))) {
       byte[] span = SPANS.get();
@@ -207,7 +219,9 @@ public final class RecordReader {
         long start = extents.get(from).position();
         int length = (int) (extents.get(to - 1).end() - start);
         span = span.length < length ? new byte[length] : span;
-        int filled = fill(file, id, start, ByteBuffer.wrap(span, 0, length), forGood);
+        ByteBuffer into = ByteBuffer.wrap(span, 0, length);
+        boolean gaveUp = !fill(file, id, start, into, forGood);
+        int filled = into.position();
         for (Extent extent : extents.subList(from, to)) {
           int offset = (int) (extent.position() - start);
           if (offset + extent.length() <= filled
@@ -215,6 +229,9 @@ public final class RecordReader {
             visitor.visit(extent, span, offset);
           } else {
             damaged.add(extent.sequence());
+            if (gaveUp) {
+              unreadable.accept(extent.sequence());
+            }
           }
         }
       }
@@ -228,23 +245,25 @@ public final class RecordReader {
     return sharesFiles ? disk.openShared(name) : disk.open(name);
   }
 
-  /** An unreadable sector is damage like any other, which a peer can mend. */
-  private int fill(
+  /**
+   * An unreadable sector is damage like any other, which a peer can mend. Returns false if a read
+   * for good gave one up.
+   */
+  private boolean fill(
       @Nullable ReadableFile open, long id, long position, ByteBuffer into, boolean forGood)
       throws IOException {
     ReadableFile file = open != null ? open : wal.fileOf(position);
     long offset = open != null ? position : WalSegments.offsetOf(position);
     if (forGood) {
       String name = open != null ? SpillNames.of(shard, id) : "the write-ahead log";
-      Sectors.readForGood(disk, name, file, offset, into);
-      return into.position();
+      return Sectors.readForGood(disk, name, file, offset, into);
     }
     try {
       Sectors.read(file, offset, into);
     } catch (IOException e) {
       LOG.warn("cannot read jobs of shard {}: {}", shard, e.toString());
     }
-    return into.position();
+    return true;
   }
 
   private static int endOfSpan(List<Extent> extents, int from, int gapBytesMax, int spanBytesMax) {

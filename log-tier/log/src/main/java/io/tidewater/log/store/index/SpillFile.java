@@ -80,6 +80,9 @@ public final class SpillFile {
   /** How many of its jobs {@code SharedScan} has fetched singly since it last read them all. */
   private int singleReads;
 
+  /** See {@code UnreadableSpills}. */
+  private boolean unreadable;
+
   public SpillFile(Rows.File row, long nowMillis) {
     id = row.id();
     first = row.first();
@@ -243,6 +246,15 @@ public final class SpillFile {
 
   public void beginHistory() {
     historyIndex = statusIndex;
+  }
+
+  /** Whether it must not be compacted, as a block with a job's only copy cannot be read. */
+  public boolean isUnreadable() {
+    return unreadable;
+  }
+
+  public void setUnreadable(boolean isUnreadable) {
+    unreadable = isUnreadable;
   }
 
   public long sweptAtMillis() {

@@ -39,6 +39,10 @@ final class KeptCompaction {
     long lastSegment;
     long changedAtMillis;
 
+    boolean isUnreadable() {
+      return files.keySet().stream().anyMatch(SpillFile::isUnreadable);
+    }
+
     void recount() {
       Map<Long, Integer> sizes = new TreeMap<>();
       for (SpillFile file : files.keySet()) {
@@ -147,7 +151,7 @@ final class KeptCompaction {
     for (Group group : groups.values()) {
       long liveBytes = group.files.keySet().stream().mapToLong(file -> file.liveBytes()).sum();
       // Another shard's jobs in it look like garbage for as long as they are hot.
-      if (group.lastSegment < firstHotSegment && liveBytes <= roomBytes) {
+      if (group.lastSegment < firstHotSegment && liveBytes <= roomBytes && !group.isUnreadable()) {
         reclaimableBytes += group.bytes - liveBytes;
         double gain = (group.bytes - liveBytes) / (liveBytes + 1.0);
         boolean quiet = nowMillis - group.changedAtMillis >= WINDOW_MILLIS;
@@ -157,8 +161,9 @@ final class KeptCompaction {
         }
       }
     }
-    // A group that no longer fits must not hold up those that do.
-    if (condemned.stream().mapToLong(file -> file.liveBytes()).sum() > roomBytes) {
+    // A group that no longer fits, or cannot be read, must not hold up those that do.
+    if (condemned.stream().mapToLong(file -> file.liveBytes()).sum() > roomBytes
+        || condemnedGroup.isUnreadable()) {
       condemned.clear();
     }
     if (best != null && condemned.isEmpty()) {
