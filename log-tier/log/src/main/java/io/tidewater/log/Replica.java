@@ -207,6 +207,11 @@ final class Replica implements StateMachine {
   }
 
   @Override
+  public boolean isCut(byte[] data) {
+    return LogEntry.of(data).isCut();
+  }
+
+  @Override
   public boolean owesPayloads() {
     return store.debt().isPayable();
   }
