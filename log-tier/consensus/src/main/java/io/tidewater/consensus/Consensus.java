@@ -3,6 +3,7 @@ package io.tidewater.consensus;
 import io.tidewater.consensus.raft.RaftMessage;
 import io.tidewater.consensus.raft.RaftNode;
 import io.tidewater.consensus.raft.Replica;
+import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.wal.Ring;
 import io.tidewater.consensus.wal.Wal;
 import io.tidewater.consensus.wal.WalSegments;
@@ -100,6 +101,16 @@ public final class Consensus implements Component {
   /** That of the group's last entry on this node, or 0. */
   public long lastIndex(int group) {
     return host.wal().groups().contains(group) ? host.wal().storeOf(group).log().last() : 0;
+  }
+
+  /** The voters that a group had when it was last open here, or 0 if they are not known. */
+  public int lastVoterCount(int group, Checkpoint recovered) {
+    Membership logged =
+        host.wal().groups().contains(group)
+            ? host.wal().storeOf(group).log().membership()
+            : Membership.UNKNOWN;
+    Membership last = logged.named().isEmpty() ? Membership.decode(recovered.membership()) : logged;
+    return Math.max(last.from().size(), last.to().size());
   }
 
   /** Tells an open replica of a term that this node had reached before it lost its log. */

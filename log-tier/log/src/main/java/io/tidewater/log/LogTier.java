@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.consensus.Checkpoint;
 import io.tidewater.consensus.Consensus;
 import io.tidewater.consensus.Group;
 import io.tidewater.consensus.Room;
@@ -227,6 +228,20 @@ public final class LogTier implements Component {
               quota.ranOut();
               erase(shard, done);
             });
+  }
+
+  /** The most voters that a shard on this disk last had, or 0. For before any is opened. */
+  public int votersOnDisk() {
+    int most = 0;
+    for (int shard : shardsOnDisk()) {
+      ShardStore store = unopened.get(shard);
+      most =
+          Math.max(
+              most,
+              consensus.lastVoterCount(
+                  shard, store == null ? Checkpoint.NONE : store.checkpoint()));
+    }
+    return most;
   }
 
   public Set<Integer> shardsOnDisk() {

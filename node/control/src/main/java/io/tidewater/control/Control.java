@@ -34,6 +34,7 @@ public final class Control implements Component {
   private final Consensus consensus;
   private final AddressBook book;
   private final Pacing pacing;
+  private final Tiers tiers;
   private final long boot;
   private final MapCache cache;
   private final Replicas replicas;
@@ -85,6 +86,7 @@ public final class Control implements Component {
     this.consensus = consensus;
     this.book = book;
     this.pacing = pacing;
+    this.tiers = tiers;
     boot = platform.random().nextLong(1, Long.MAX_VALUE);
     cache = new MapCache(platform, book, formatMin);
     replicas = new Replicas(platform, consensus, tiers, cache, boot);
@@ -280,6 +282,12 @@ public final class Control implements Component {
   }
 
   public void receive(Link client, ControlRequest request) {
+    if (request instanceof ControlRequest.AcceptRisk(long id, int shard)
+        && shard == ClusterMap.CONTROL_GROUP
+        && lostMapWarning.applies()) {
+      founding.startAfresh(client, id, FreshStart.of(tiers, !book.seeds().isEmpty()));
+      return;
+    }
     boolean aboutThisNode =
         request instanceof ControlRequest.Init
             || (request instanceof ControlRequest.GetStats stats && !stats.wholeCluster());

@@ -4,6 +4,7 @@ import io.tidewater.control.ControlMessage.Probe;
 import io.tidewater.control.ControlMessage.Probed;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.MapDelta;
 import io.tidewater.protocol.message.ControlReply;
 import io.tidewater.protocol.message.ControlRequest;
@@ -21,11 +22,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries out {@code init}: once every seed has denied knowing a cluster, founds the control group.
+ * It does the same for a {@link FreshStart}, once no seed has had a map to give.
  */
 final class Founding {
   private static final Logger LOG = LoggerFactory.getLogger(Founding.class);
   private static final long PROBE_MILLIS = 100;
   private static final long SEED_WAIT_MILLIS = 5_000;
+
+  /** Many heartbeats, any of which a seed that has the map would answer with it. */
+  private static final long MAP_WAIT_MILLIS = 3_000;
+
   private static final int NODES_MAX = 10_000;
 
   private static final class Attempt {
@@ -33,12 +39,21 @@ final class Founding {
     final Link client;
     final ControlRequest.Init request;
     final long deadlineMillis;
+    final @Nullable FreshStart fresh;
     final Set<Integer> silentSeeds = new TreeSet<>();
     final Set<Integer> answered = new TreeSet<>();
     long probeAtMillis = Long.MIN_VALUE;
+    long foundAtMillis = Long.MIN_VALUE;
+    boolean hasGroup;
     boolean proposed;
 
-    Attempt(long id, Link client, ControlRequest.Init request, long deadlineMillis) {
+    Attempt(
+        long id,
+        Link client,
+        ControlRequest.Init request,
+        long deadlineMillis,
+        @Nullable FreshStart fresh) {
+      this.fresh = fresh;
       this.id = id;
       this.client = client;
       this.request = request;
@@ -94,19 +109,28 @@ final class Founding {
           new Refusal.Rejected(
               id, "already_initialized", "node " + self.id() + " already belongs to a cluster"));
     } else {
-      attempt =
-          new Attempt(
-              platform.random().nextLong(),
-              client,
-              request,
-              platform.clock().monotonicMillis() + SEED_WAIT_MILLIS);
-      attempt.silentSeeds.addAll(book.seeds());
+      begin(client, request, null);
     }
+  }
+
+  /** For an operator who has accepted that the map is lost. */
+  void startAfresh(Link client, long requestId, FreshStart fresh) {
+    if (attempt != null) {
+      client.send(new Refusal.Redirect(requestId, 0, 0));
+    } else {
+      begin(client, new ControlRequest.Init(requestId, fresh.copies(), fresh.copies()), fresh);
+    }
+  }
+
+  private void begin(Link client, ControlRequest.Init request, @Nullable FreshStart fresh) {
+    long deadlineMillis = platform.clock().monotonicMillis() + SEED_WAIT_MILLIS;
+    attempt = new Attempt(platform.random().nextLong(), client, request, deadlineMillis, fresh);
+    attempt.silentSeeds.addAll(book.seeds());
   }
 
   void receive(Probe probe) {
     if (attempt != null
-        && !attempt.silentSeeds.isEmpty()
+        && (attempt.fresh != null ? !attempt.hasGroup : !attempt.silentSeeds.isEmpty())
         && probe.address().compareTo(self.address()) < 0) {
       // Otherwise each of two inits would leave it to the other.
       refuse(
@@ -128,7 +152,8 @@ final class Founding {
       return;
     }
     attempt.answered.add(answer.seed());
-    if (answer.taken()) {
+    // After a lost map every seed has replicas, and one that has the map too sends that.
+    if (answer.taken() && attempt.fresh == null) {
       refuse(
           attempt,
           "already_initialized",
@@ -149,12 +174,43 @@ final class Founding {
       }
     } else if (!attempt.silentSeeds.isEmpty()) {
       probe(attempt);
-    } else if (control == null) {
-      replicas.foundControl();
-    } else if (!attempt.proposed && control.group().canPropose()) {
+    } else if (!attempt.hasGroup) {
+      foundGroup(attempt);
+    } else if (!attempt.proposed && control != null && control.group().canPropose()) {
       attempt.proposed = true;
-      control.propose(firstDelta(attempt.request));
+      propose(attempt, control);
     }
+  }
+
+  private void foundGroup(Attempt current) {
+    long nowMillis = platform.clock().monotonicMillis();
+    if (current.fresh != null && current.foundAtMillis == Long.MIN_VALUE) {
+      current.foundAtMillis = nowMillis + MAP_WAIT_MILLIS;
+    }
+    if (nowMillis < current.foundAtMillis) {
+      return;
+    }
+    if (replicas.control() != null) {
+      // What is left of the lost cluster's group, which has given no map.
+      replicas.remove(ClusterMap.CONTROL_GROUP);
+    } else {
+      current.hasGroup = true;
+      replicas.foundControl();
+    }
+  }
+
+  private void propose(Attempt current, ControlMachine control) {
+    MapDelta first = firstDelta(current.request);
+    if (current.fresh == null) {
+      control.propose(first);
+      return;
+    }
+    LOG.warn(
+        "The map is lost, so this node founds a new cluster with copies = {} and no policies. The"
+            + " old jobs come back as salvaged dead letters",
+        current.fresh.copies());
+    long version = Eras.firstVersionOf(current.fresh.era());
+    control.propose(first.applyTo(ClusterMap.NONE).withVersion(version));
   }
 
   /**
@@ -162,7 +218,7 @@ final class Founding {
    * is damaged is past that, and its peers may be able to elect no leader until it has joined.
    */
   boolean mayBeFounder() {
-    return replicas.control() != null && (attempt != null || cache.isBlank());
+    return replicas.control() != null && ((attempt != null && attempt.hasGroup) || cache.isBlank());
   }
 
   private boolean isTaken() {

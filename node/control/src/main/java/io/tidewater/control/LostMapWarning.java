@@ -8,7 +8,8 @@ import org.slf4j.LoggerFactory;
 final class LostMapWarning {
   static final String TROUBLE =
       "this node has jobs on disk, but has lost the cluster's map in control/, and waits to get it"
-          + " from another node. If none has it, keep the data directory, and see"
+          + " from another node. If none has it, `tidewater node accept-risk 0 --yes` founds a new"
+          + " cluster with no policies, and brings the jobs back as dead letters. First see"
           + " docs/operating/damage.md";
 
   private static final Logger LOG = LoggerFactory.getLogger(LostMapWarning.class);

@@ -33,6 +33,11 @@ public interface Tiers {
   /** The shards with set-aside files here, whose jobs may have yet to be salvaged. */
   Set<Integer> shardsSetAside();
 
+  /** The most voters that a shard on this disk last had, or 0. For before any is opened. */
+  default int votersOnDisk() {
+    return 0;
+  }
+
   Group openShard(int shard);
 
   Group foundShard(int shard);

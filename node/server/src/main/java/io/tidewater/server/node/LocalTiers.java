@@ -62,6 +62,11 @@ record LocalTiers(
   }
 
   @Override
+  public int votersOnDisk() {
+    return log.votersOnDisk();
+  }
+
+  @Override
   public Group openShard(int shard) {
     return log.open(shard);
   }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only node loses both files that hold the cluster's map. */
 class LostMapTest {
@@ -59,11 +58,13 @@ class LostMapTest {
   }
 
   @Test
-  @ExpectedToFail(value = "lost-map-strands-jobs", withExceptions = AssertionError.class)
   void anOperatorCanLetItGoOnWithNoSuchCopy() {
     node.acceptRisk();
     node.world.runFor(30_000);
 
     assertThat(node.cluster.node(1).ready()).isTrue();
+    assertThat(node.drain()).as("no job starts unasked").isEmpty();
+    node.redriveSalvaged();
+    assertThat(node.drain()).containsExactlyInAnyOrderElementsOf(ids);
   }
 }
