@@ -45,3 +45,9 @@ A backlog of 200,000 rows with payloads of 64 B, after one of 100,000 to warm up
 
 So the peak falls by about 40%, where a third had been guessed. Nodes handle two records, three look-ups and a change of status for what was one record and one look-up. An earlier run of receipts, on a busier machine, gave 13,100.
 These runs ended within a receipt's minute, so they leave out the cost of removing receipts. Other enqueues gain one test for null.
+
+## A key's rows go together
+
+The table is from when receipts kept the claim's waves: one commit for each row of a key. On the busy machine `OutboxFaultsTest` then failed in two of three runs, as its backlog took over 30 s to drain. A trace showed rounds of 1,280 rows, which is 32 waves of its four keys, in 0.7 s each. A backlog of 40,000 such rows took 19 s before receipts, and 23 s with them.
+
+A row now names the row before it, and the shard refuses it unless that has a receipt. That backlog took 6 s, one key went at 9,300 rows/s, and the test passed unchanged. Each is one run. A row that follows another costs one more look-up. After a refusal, the relay ignores the answers to that key's later rows, so that none of them is tried alone.

@@ -15,15 +15,16 @@ public record Origin(
    * A row of an outbox.
    *
    * @param readAfterMillis a cluster time since which the row has been seen in its table
+   * @param follows the identity of a row with the same queue and hash that must be decided first
    */
-  public record Row(long identity, long readAfterMillis) {}
+  public record Row(long identity, long readAfterMillis, @Nullable Long follows) {}
 
   public Origin(long sender, long floor, long serial, Doubt doubt) {
     this(sender, floor, serial, doubt, null);
   }
 
-  public static Origin ofRow(long identity, long readAfterMillis) {
-    return new Origin(0, 0, 0, Doubt.NOTHING, new Row(identity, readAfterMillis));
+  public static Origin ofRow(long identity, long readAfterMillis, @Nullable Long follows) {
+    return new Origin(0, 0, 0, Doubt.NOTHING, new Row(identity, readAfterMillis, follows));
   }
 
   /** What the sender has sent before with no definite answer, and so may yet arrive. */

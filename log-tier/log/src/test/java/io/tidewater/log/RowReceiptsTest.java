@@ -54,6 +54,17 @@ class RowReceiptsTest {
   }
 
   @Test
+  void aRowIsNotSavedBeforeTheOneThatItFollows() {
+    NewJob edit = ShardUser.job("doc", "edited", 0).withOptions(0, true);
+    assertThat(send(edit, Origin.ofRow(2, now(), 1L))).isEqualTo(QUOTA_EXHAUSTED);
+    assertThat(user.contents()).isEmpty();
+
+    send(JOB, 1);
+    assertThat(send(edit, Origin.ofRow(2, now(), 1L))).isEqualTo(DUPLICATE);
+    assertThat(user.contents()).containsExactly("edited WAITING");
+  }
+
+  @Test
   void aRowThatWasInvalidStaysSo() {
     NewJob retyped = new NewJob("doc", "q", "other", 0, 0, Map.of(), new byte[0]);
     send(JOB, 1);
@@ -135,8 +146,12 @@ class RowReceiptsTest {
   }
 
   private EnqueueResult.Status send(NewJob job, long row, long readAfterMillis) {
+    return send(job, Origin.ofRow(row, readAfterMillis, null));
+  }
+
+  private EnqueueResult.Status send(NewJob job, Origin origin) {
     long relay = ++relays;
-    List<Origin> origins = List.of(Origin.ofRow(row, readAfterMillis));
+    List<Origin> origins = List.of(origin);
     var reply =
         user.cluster.ask(
             job.id(),

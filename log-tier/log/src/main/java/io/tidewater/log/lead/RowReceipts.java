@@ -72,6 +72,10 @@ public final class RowReceipts {
         receipt.queue(), MadeId.ofReceipt(receipt, h -> !isOwn || proposals.owns(h)));
   }
 
+  public boolean has(ScopedId id, IdMatches matches) {
+    return find(id, matches) != null;
+  }
+
   /** The answer for a copy of a row that must have no effect, or null if it is to be decided. */
   public @Nullable EnqueueResult recognise(Origin.Row row, ScopedId id, IdMatches matches) {
     JobRef receipt = find(id, matches);

@@ -27,8 +27,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends some rows, and sorts them by their answers. Rows of one order key or ID go in separate
- * waves, as a later one must not be saved unless the earlier one is known to be.
+ * Sends some rows, and sorts them by their answers. Of the rows of one order key or ID, a later one
+ * must not be saved before an earlier one. With receipts the shard sees to that. Under a claim they
+ * go in separate waves.
  */
 final class Sending {
   /**
@@ -42,7 +43,8 @@ final class Sending {
 
   /** Gives what lets a shard tell the copies of a row. */
   interface Origins {
-    Origin of(Row row, long identity);
+    /** {@code follows} is the identity of the last row with the same order key or ID. */
+    Origin of(Row row, long identity, @Nullable Long follows);
   }
 
   /**
@@ -77,6 +79,7 @@ final class Sending {
   private final List<Decided> decided = new ArrayList<>();
   private final Map<String, Refused> refusalsByQueue = new HashMap<>();
   private final Set<Key> refusedKeys = new HashSet<>();
+  private final Map<Key, Long> lastIdentities = new HashMap<>();
   private long slowestNanos;
 
   Sending(List<Row> rows, Origins origins) {
@@ -84,7 +87,8 @@ final class Sending {
     for (Row row : rows) {
       Valid valid = read(row, origins);
       if (valid != null) {
-        int wave = countsByKey.merge(valid.key(), 1, Integer::sum) - 1;
+        int wave =
+            valid.origin().row() != null ? 0 : countsByKey.merge(valid.key(), 1, Integer::sum) - 1;
         if (wave == waves.size() && wave < WAVES_MAX) {
           waves.add(new ArrayDeque<>());
         }
@@ -117,8 +121,15 @@ final class Sending {
                     rows.stream().map(Valid::origin).toList()));
         slowestNanos = Math.max(slowestNanos, System.nanoTime() - began);
         String doubt = null;
+        Set<Key> doubted = new HashSet<>();
         for (int i = 0; i < rows.size(); i++) {
+          Key key = rows.get(i).key();
+          // A row behind one that stays must not be taken for the first of its queue to wait.
+          if (doubted.contains(key) || refusedKeys.contains(key)) {
+            continue;
+          }
           if (!take(rows.get(i), answers.get(i))) {
+            doubted.add(key);
             wave.add(rows.get(i));
             doubt = answers.get(i).message();
           }
@@ -185,7 +196,7 @@ final class Sending {
   }
 
   /** A row that was inserted with no ID gets the same one at each try, and so the same shard. */
-  private static Valid validOf(Row row, byte[] json, NewJob given, Origins origins) {
+  private Valid validOf(Row row, byte[] json, NewJob given, Origins origins) {
     boolean isUnnamed = OrderedId.isUnnamed(given.id());
     long identity = identityOf(row, isUnnamed ? json : given.id().getBytes(UTF_8));
     NewJob job =
@@ -194,7 +205,7 @@ final class Sending {
                 OrderedId.whole(OrderedId.keyOf(given.id()), HexFormat.of().toHexDigits(identity)))
             : given;
     var key = new Key(job.queue(), JobKey.hashOf(job.id()));
-    return new Valid(row, job, key, origins.of(row, identity));
+    return new Valid(row, job, key, origins.of(row, identity, lastIdentities.put(key, identity)));
   }
 
   /** Every relay must get the same, so this is part of the stored format. */

@@ -133,7 +133,8 @@ final class Turn {
       return Round.IDLE;
     }
     long readNanos = System.nanoTime() - began;
-    var sending = new Sending(rows, (_, identity) -> Origin.ofRow(identity, clusterMillis));
+    var sending =
+        new Sending(rows, (_, identity, follows) -> Origin.ofRow(identity, clusterMillis, follows));
     String doubt = sending.send(relay.client(), session, size.bytes());
     size.follow(bytesOf(rows), Math.max(readNanos, sending.slowestNanos()));
     return end(sending, sending.decided().isEmpty() ? 0 : list.settle(sending.decided()), doubt);
@@ -163,7 +164,7 @@ final class Turn {
 
   /** Only rows that are read under the claim are known not to have been settled by another. */
   private Claimed claimedOf(Claim claim) throws SQLException {
-    return new Claimed(claim, new Sending(claim.read(tables), (row, _) -> claim.originOf(row)));
+    return new Claimed(claim, new Sending(claim.read(tables), (row, _, _) -> claim.originOf(row)));
   }
 
   private List<Row> nextRows(boolean withJobs) throws SQLException {

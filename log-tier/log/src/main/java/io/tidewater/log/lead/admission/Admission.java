@@ -69,6 +69,9 @@ public final class Admission {
           Status.QUOTA_EXHAUSTED,
           "the queue's disk quota is exhausted; enqueue resumes as its jobs finish");
 
+  private static final EnqueueResult BEHIND_ANOTHER_ROW =
+      EnqueueResult.failed(Status.QUOTA_EXHAUSTED, "an earlier row of its key or ID is not saved");
+
   private static final EnqueueResult FORBIDDEN =
       EnqueueResult.failed(Status.FORBIDDEN, "its token had no produce right for it");
 
@@ -98,7 +101,8 @@ public final class Admission {
   /**
    * A request, with the hashes of its IDs and what the index knows of its SQS calls.
    *
-   * @param receipts by their places, the IDs of the receipts of jobs that are an outbox's rows
+   * @param receipts by their places, the IDs of the receipts of jobs that are an outbox's rows.
+   *     Under the complement of a place is that of the row which its job follows
    */
   record Arrival(
       Call call,
@@ -238,6 +242,10 @@ public final class Admission {
       if (row != null) {
         ScopedId job = ids.get(i);
         found.put(i, receipts.idOf(new RowReceipt(job.queue(), job.hash(), row.identity())));
+        Long follows = row.follows();
+        if (follows != null) {
+          found.put(~i, receipts.idOf(new RowReceipt(job.queue(), job.hash(), follows)));
+        }
       }
     }
     return found;
@@ -278,6 +286,10 @@ public final class Admission {
     }
     if (receipt == null) {
       return decideNew(next, i, jobsWithId, hasRoom, refusal);
+    }
+    ScopedId before = next.receipts().get(~i);
+    if (before != null && !receipts.has(before, jobsWithId)) {
+      return resends.turnedDown(request, i, BEHIND_ANOTHER_ROW);
     }
     // Even a duplicate leaves a receipt, so every row needs room.
     long now = clock.wallMillis();
