@@ -1,5 +1,6 @@
 package io.tidewater.client.core;
 
+import io.tidewater.protocol.Penalty;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,7 @@ final class BadWay {
   private static final long STALLS_FORGOTTEN_MILLIS = 10_000;
   private static final long TRIAL_MILLIS = 1_000;
   private static final int TRIALS_MAX = 3;
-  private static final long AVOID_MILLIS_MIN = 30_000;
-  private static final long AVOID_MILLIS_MAX = 32 * AVOID_MILLIS_MIN;
+  private static final Penalty AVOID_MILLIS = new Penalty(30_000, 960_000);
 
   private final Peer peer;
   private final Cluster cluster;
@@ -93,9 +93,9 @@ final class BadWay {
       return;
     }
     long now = cluster.scheduler.now();
-    boolean isRelapse = now - avoidUntilMillis < AVOID_MILLIS_MAX;
+    boolean isRelapse = now - avoidUntilMillis < AVOID_MILLIS.cap();
     if (!avoidsDirect()) {
-      avoidMillis = isRelapse ? Math.min(2 * avoidMillis, AVOID_MILLIS_MAX) : AVOID_MILLIS_MIN;
+      avoidMillis = AVOID_MILLIS.after(isRelapse ? avoidMillis : 0);
       avoidUntilMillis = now + avoidMillis;
     }
     trialsLeft = TRIALS_MAX;

@@ -1,5 +1,6 @@
 package io.tidewater.dispatch;
 
+import io.tidewater.dispatch.policy.Lag;
 import io.tidewater.dispatch.buffer.Expiries;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
@@ -61,6 +62,7 @@ public final class Dispatcher implements Component {
   private final Clock clock;
   private final long origin;
   private final Memory memory;
+  private final Lag lag = new Lag();
   private final Agenda agenda = new Agenda();
   private final Listings listings;
   private final Catalog catalog;
@@ -92,7 +94,7 @@ public final class Dispatcher implements Component {
     memory = new Memory(memoryBytesMax);
     var table = new SessionTable();
     limiter = new Limiter(platform.network(), platform.random());
-    catalog = new Catalog(memory, table, limiter, agenda, this::typeChanged);
+    catalog = new Catalog(memory, table, limiter, agenda, lag, this::typeChanged);
     listings = catalog.listings();
     prefetcher = new Prefetcher(clock, memory, catalog);
     expiries = new Expiries(prefetcher);
@@ -348,6 +350,8 @@ public final class Dispatcher implements Component {
   }
 
   private long now() {
-    return clock.monotonicNanos() - origin;
+    long now = clock.monotonicNanos() - origin;
+    lag.isAwake(now);
+    return now;
   }
 }

@@ -61,6 +61,7 @@ final class FakeShard {
 
   final Long2ObjectHashMap<FakeJob> unfinished = new Long2ObjectHashMap<>();
   Consumer<Outcome> onReport = _ -> {};
+  Consumer<Pull> onPull = _ -> {};
   long retryNanos = Nanos.SECOND;
   long epoch = 1;
   long pulls;
@@ -361,6 +362,7 @@ final class FakeShard {
       rig.after(COMMIT, () -> demand.reports().forEach(report -> record(report, round)));
     }
     for (Pull pull : demand.pulls()) {
+      onPull.accept(pull);
       int reader = readersFreeAt[0] <= readersFreeAt[1] ? 0 : 1;
       int jobs = Math.min(pull.jobsMax(), lineOf(pull.name().type()).jobs.size());
       readersFreeAt[reader] =

@@ -96,6 +96,7 @@ final class Puller {
   private Map<Long, Job> loadedByWalk = new HashMap<>();
   private int nextBytes;
   private boolean more;
+  private final boolean ofBacklog;
   private final boolean metered;
 
   private Puller(Relay relay, Lane lane, Pull pull, @Nullable Session session, Runnable done) {
@@ -114,7 +115,8 @@ final class Puller {
     // Only a read tells the age of a lane that a new leader has yet to look at.
     ageMillis = oldest == 0 ? 0 : now - oldest;
     prompt = session == null || now - oldest < PROMPT_WAIT_MILLIS_MAX;
-    metered = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN;
+    ofBacklog = session != null && now - oldest >= METERED_WAIT_MILLIS_MIN;
+    metered = ofBacklog && pull.healthy() == null;
     reads = prompt ? relay.leader().reads().promptly() : relay.leader().reads();
   }
 
@@ -144,7 +146,7 @@ final class Puller {
   private void enterWindow() {
     if (!prompt) {
       relay.pullWindow().admit(jobsMax(), ageMillis, this::startReadingLater);
-    } else if (metered) {
+    } else if (ofBacklog) {
       startReadingLater();
     } else {
       startReading();

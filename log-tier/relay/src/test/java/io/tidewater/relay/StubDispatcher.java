@@ -67,7 +67,10 @@ final class StubDispatcher implements Program {
   }
 
   void pull(List<TypeName> names) {
-    List<Pull> pulls = names.stream().map(name -> new Pull(name, 100, 1 << 20, false)).toList();
+    send(names.stream().map(name -> new Pull(name, 100, 1 << 20, false)).toList());
+  }
+
+  void send(List<Pull> pulls) {
     rounds.values().forEach(round -> demand(round, 0, pulls, List.of()));
   }
 

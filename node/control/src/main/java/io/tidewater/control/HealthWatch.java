@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.Penalty;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.protocol.ClusterMap;
 import java.util.HashMap;
@@ -18,7 +19,9 @@ import java.util.function.ToLongFunction;
  */
 final class HealthWatch {
   private static final int TIMES_THE_MEDIAN = 4;
-  private static final int DOUBLINGS_MAX = 5;
+  
+  /** A failed node's rest, in times the wait after which it has failed. */
+  private static final Penalty REST = new Penalty(1, 32);
 
   /** A mean round trip this long takes many a lost packet, or a full link. */
   private static final long BAD_LINK_MICROS = 100_000;
@@ -39,7 +42,7 @@ final class HealthWatch {
 
     long ailedAtMillis = Long.MIN_VALUE / 2;
     long awayUntilMillis = Long.MIN_VALUE;
-    int failures;
+    long rest;
     Health health = Health.WELL;
   }
 
@@ -108,7 +111,9 @@ final class HealthWatch {
           Math.clamp(history.ailingMillis + (ails ? elapsed : -elapsed / 2), 0, downMillis);
       boolean isSlow = slow.contains(node) || (anyAdmitsClients && report.member().isSlow());
       Health health = judge(history, report, isSlow, nowMillis);
-      history.failures += health == Health.FAILED && history.health != Health.FAILED ? 1 : 0;
+      if (health == Health.FAILED && history.health != Health.FAILED) {
+        history.rest = REST.after(history.rest);
+      }
       history.health = health;
       verdicts.put(node, health);
     });
@@ -120,7 +125,7 @@ final class HealthWatch {
     long patienceMillis = downMillis / PARTS_UNTIL_SICK;
     boolean rests = history.health == Health.FAILED && report.shardsKept() == 0;
     long recoveryMillis =
-        rests ? downMillis << Math.min(history.failures - 1, DOUBLINGS_MAX) : patienceMillis;
+        rests ? downMillis * history.rest : patienceMillis;
     if (wellMillis == 0 && history.ailingMillis == downMillis) {
       return Health.FAILED;
     }

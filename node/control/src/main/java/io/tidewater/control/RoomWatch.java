@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.protocol.Penalty;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Load;
 import io.tidewater.protocol.ClusterMap;
@@ -54,8 +55,8 @@ final class RoomWatch {
   private static final double OVERLOAD = 0.95;
 
   private static final long REST_MILLIS = 30_000;
+  private static final Penalty REST = new Penalty(REST_MILLIS, 32 * REST_MILLIS);
   private static final long RELAPSE_MILLIS = 120_000;
-  private static final int DOUBLINGS_MAX = 5;
 
   private record Sample(long atMillis, double loadPerWork) {}
 
@@ -79,7 +80,7 @@ final class RoomWatch {
     boolean hasBeenReady;
     boolean isReportedShort;
     long gaveAtMillis = Long.MIN_VALUE / 2;
-    int relapses;
+    long restMillis = REST.first();
 
     History(long boot, long nowMillis) {
       this.boot = boot;
@@ -100,7 +101,7 @@ final class RoomWatch {
     }
 
     long restsUntilMillis() {
-      return gaveAtMillis + (REST_MILLIS << relapses);
+      return gaveAtMillis + restMillis;
     }
   }
 
@@ -218,7 +219,7 @@ final class RoomWatch {
   private static void gave(History history, long nowMillis) {
     if (history.gainedAtMillis > history.gaveAtMillis) {
       boolean isSoon = nowMillis - history.restsUntilMillis() < RELAPSE_MILLIS;
-      history.relapses = isSoon ? Math.min(history.relapses + 1, DOUBLINGS_MAX) : 0;
+      history.restMillis = REST.after(isSoon ? history.restMillis : 0);
     }
     history.gaveAtMillis = nowMillis;
   }

@@ -335,15 +335,26 @@ public sealed interface RelayMessage extends Message {
    *
    * @param retriesOnly passes over the jobs that have had no attempt, however old they are
    * @param newestToo asks for the newest of those all the same, if it is in memory
+   * @param healthy the type has run well beside slow ones, so its jobs are no part of their drain
    */
   record Pull(
       TypeName name,
       int jobsMax,
       int bytesMax,
       boolean retriesOnly,
-      @Extension(value = 833, advisory = true) @Nullable Boolean newestToo) {
+      @Extension(value = 833, advisory = true) @Nullable Boolean newestToo,
+      @Extension(value = 7500, advisory = true) @Nullable Boolean healthy) {
     public Pull(TypeName name, int jobsMax, int bytesMax, boolean retriesOnly) {
       this(name, jobsMax, bytesMax, retriesOnly, null);
+    }
+
+    public Pull(
+        TypeName name, int jobsMax, int bytesMax, boolean retriesOnly, @Nullable Boolean newestToo) {
+      this(name, jobsMax, bytesMax, retriesOnly, newestToo, null);
+    }
+
+    public Pull ofHealthyType() {
+      return new Pull(name, jobsMax, bytesMax, retriesOnly, newestToo, true);
     }
   }
 

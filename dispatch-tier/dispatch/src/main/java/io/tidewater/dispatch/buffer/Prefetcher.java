@@ -257,7 +257,8 @@ public final class Prefetcher {
     return true;
   }
 
-  private void send(Lane lane, Pull pull, long now) {
+  private void send(Lane lane, Pull wanted, long now) {
+    Pull pull = isBystander(lane.type(), now) ? wanted.ofHealthyType() : wanted;
     memory.take(Use.BUFFER, pull.bytesMax());
     openPulls++;
     pullsInFlush++;
@@ -441,6 +442,15 @@ public final class Prefetcher {
     for (Claim claim : type.claims()) {
       if (claim.flow().isFavoured(now)) {
         return type.throttle().isOpen(now);
+      }
+    }
+    return false;
+  }
+
+  private static boolean isBystander(JobType type, long now) {
+    for (Claim claim : type.claims()) {
+      if (claim.pool().controller().isBystander(claim.flow(), now)) {
+        return true;
       }
     }
     return false;

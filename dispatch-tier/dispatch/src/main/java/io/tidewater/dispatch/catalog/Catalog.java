@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.catalog;
 
+import io.tidewater.dispatch.policy.Lag;
 import io.tidewater.dispatch.catalog.TypeEviction.Victims;
 import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.dispatch.memory.Memory;
@@ -70,6 +71,7 @@ public final class Catalog {
   private final Memory memory;
   private final Limiter limiter;
   private final Agenda agenda;
+  private final Lag lag;
   private final SessionTable sessions;
   private final TypeEviction eviction;
   private final TypeEviction tenantEviction;
@@ -92,12 +94,13 @@ public final class Catalog {
       Memory memory,
       SessionTable sessions,
       Limiter limiter,
-      Agenda agenda,
+      Agenda agenda, Lag lag,
       ObjLongConsumer<JobType> changed) {
     this.memory = memory;
     this.sessions = sessions;
     this.limiter = limiter;
     this.agenda = agenda;
+    this.lag = lag;
     this.changed = changed;
     eviction = new TypeEviction(memory, Use.TYPES, changed, this::evict);
     tenantEviction = new TypeEviction(memory, Use.TENANTS, changed, this::evict);
@@ -335,7 +338,7 @@ public final class Catalog {
     if (key == null) {
       return null;
     }
-    var pool = new Pool(queue, key);
+    var pool = new Pool(queue, key, lag);
     poolsMade++;
     if (pool.isSparse() && queue.matcher() == null) {
       queue.setMatcher(new Matcher(queue, memory, agenda));

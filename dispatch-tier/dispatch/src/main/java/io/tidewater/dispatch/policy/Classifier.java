@@ -8,9 +8,6 @@ import static io.tidewater.dispatch.policy.Times.LONG_RUN;
 
 /** Judges each job as it ends, and from that says which {@link Tier} a type belongs in. */
 final class Classifier {
-  /** Past this many times its habit, a collapsing downstream has lost a fifth of its throughput. */
-  private static final double SLUGGISH_FACTOR = 1.5;
-
   private final Shares shares;
   private final Slowdown slowdown;
   private final ConcurrencySearch search;
@@ -30,7 +27,9 @@ final class Classifier {
       conduct.acquit();
       setSluggish(flow, false, now);
     }
-    if (flow.isSluggish() && flow.parole().tryGrant(now)) {
+    if (flow.isSluggish() && runsWell(conduct, now)) {
+      setSluggish(flow, false, now);
+    } else if (flow.isSluggish() && isBystander(flow, now) && flow.parole().tryGrant(now)) {
       conduct.forgetRecentRuns(now);
       setSluggish(flow, false, now);
     }
@@ -71,11 +70,25 @@ final class Classifier {
     return proven ? Tier.PROVEN : Tier.UNTRIED;
   }
 
+  /**
+   * Whether its present runs show that it has no part in the sluggish types' trouble, however late
+   * it is. A limit that cures an overload brings the culprits back to their habits too.
+   */
+  private boolean runsWell(Conduct conduct, long now) {
+    boolean keepsHabit = conduct.hasHabit() && !conduct.hasSlowed() && !search.hasFoundOverload();
+    return !conduct.isOverdue(now) && (keepsHabit || search.dwarfs(conduct.recentRun()));
+  }
+
+  /** Whether it has run well beside the types that are slow now, or whose backlog is draining. */
+  boolean isBystander(Flow<?> flow, long now) {
+    return slowdown.isInPresentIncident(flow.parole().ranWellAt(), now);
+  }
+
   /** In an overload even a steady type is held back, so its tier does not tell this. */
   static boolean hasSlowed(Flow<?> flow, long now) {
     Conduct conduct = flow.conduct();
     return flow.hasHabitAnywhere()
-        && (conduct.isOverdue(now) || conduct.recentRun() > SLUGGISH_FACTOR * conduct.habit());
+        && (conduct.isOverdue(now) || conduct.hasSlowed());
   }
 
   /** Call while the job still counts as running. Returns whether it was on time. */
@@ -94,14 +107,21 @@ final class Classifier {
     } else if (onTime && !search.hasFoundOverload()) {
       setSluggish(flow, false, now);
     }
-    boolean besideSlowTypes = slowdown.isOn(now) && now - slowdown.calmAt() > LASTING;
-    if (flow.isSluggish() && search.hasFoundOverload()) {
-      flow.parole().ranUnderLimit(completed && search.isQuick(took));
+    boolean isBackedOff = flow.isSluggish() && search.hasFoundOverload();
+    flow.parole().ran(completed && (isBackedOff ? search.isQuick(took) : onTime), now);
+    if (isBackedOff) {
       // It will run no more jobs outside the limit than it did within it.
       setSluggish(flow, behind || !onTime || !flow.parole().isQuick(), now);
     }
-    if (completed && onTime && !behind && besideSlowTypes && !flow.isSluggish()) {
-      flow.parole().keptUpBesideSlowTypes();
+    boolean besideSlowTypes = slowdown.isOn(now) && now - slowdown.calmAt() > LASTING;
+    if (besideSlowTypes || (behind && !isBystander(flow, now))) {
+      slowdown.noteIncident(now);
+    }
+    // A late type has no chance to keep up, and a short job of the slow downstream may be on time.
+    boolean ranWell =
+        !behind || (flow.parole().isSteadilyQuick() && slowdown.dwarfs(4 * took, now));
+    if (completed && onTime && ranWell && besideSlowTypes && !flow.isSluggish()) {
+      flow.parole().ranWellBesideSlowTypes(now);
     }
     // A run time becomes the habit only while it does no harm.
     boolean isFirst = !conduct.hasHabit() && !behind;
@@ -119,27 +139,25 @@ final class Classifier {
   private void watchForOverload(Run<?> run, boolean completed, boolean onTime, long now) {
     Flow<?> flow = run.flow();
     Conduct conduct = flow.conduct();
-    double sluggishRun = SLUGGISH_FACTOR * conduct.habit();
     boolean allSlowed =
-        conduct.running() >= JOBS_AVERAGED
-            && conduct.hasHabit()
-            && conduct.recentRun() > sluggishRun;
+        conduct.running() >= JOBS_AVERAGED && conduct.hasHabit() && conduct.hasSlowed();
     // One late completion may be chance, but where there is an overload no type may escape.
     boolean telling =
         (!completed && run.tellsOfLoad())
-            || (search.hasFoundOverload() && !flow.parole().isEligible())
+            || (search.hasFoundOverload() && !isBystander(flow, now))
             || flow.strikes(now) == STRIKES_MAX;
-    // Runs are timed here, so a strained node slows every type a little.
+    boolean isOvertaken = conduct.onTimeAt() > run.startedAt();
+    // A strained worker or network slows every type a little. A timeout speaks for itself.
+    double took = (double) run.took(now);
     boolean callsAnother =
-        completed
-            && !search.hasFoundOverload()
-            && search.dwarfs(Math.min((double) run.took(now), conduct.recentRun()));
-    if ((allSlowed || (!onTime && telling)) && !callsAnother) {
+        !search.hasFoundOverload()
+            && search.dwarfs(completed ? Math.min(took, conduct.recentRun()) : took);
+    if ((allSlowed || (!onTime && !isOvertaken && telling)) && !callsAnother) {
       flow.parole().wasSlow(now);
       setSluggish(flow, true, now);
     }
     if (flow.isSluggishSince(run.startedAt()) && run.tellsOfLoad()) {
-      double promptRun = conduct.hasHabit() ? sluggishRun : Times.NOISE;
+      double promptRun = conduct.hasHabit() ? conduct.slowedAfter() : Times.NOISE;
       boolean answered = completed || run.took(now) <= promptRun;
       search.finished(run.startedAt(), run.heldTimeAtStart(), answered, now);
     }

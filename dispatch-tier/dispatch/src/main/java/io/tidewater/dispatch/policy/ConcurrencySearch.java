@@ -179,6 +179,15 @@ final class ConcurrencySearch {
     }
   }
 
+  /** No round from before the dispatcher's stall can be compared with one after it. */
+  void stalled(long now) {
+    if (!overloaded) {
+      lift(now);
+    }
+    round = new Round(now);
+    count(0, now);
+  }
+
   private void decide(double heldLately, long now) {
     double gain = round.gainOver(last);
     // A poller's slots also stand empty between its polls, which run times do not show.

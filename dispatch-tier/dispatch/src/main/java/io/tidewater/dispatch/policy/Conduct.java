@@ -19,6 +19,9 @@ final class Conduct {
   /** A job is overdue at this many times the habit. Few run times have a longer tail. */
   private static final int OVERDUE_FACTOR = 4;
 
+  /** Past this many times its habit, a collapsing downstream has lost a fifth of its throughput. */
+  private static final double SLOWED_FACTOR = 1.5;
+
   /** Averages go by at least so many jobs, which evens out one outlier. */
   static final int JOBS_AVERAGED = 16;
 
@@ -27,6 +30,7 @@ final class Conduct {
 
   private static final long NONE = Long.MAX_VALUE;
 
+  private final Lag lag;
   private Average habit = new Average(MEMORY);
   private Average recentRun = new Average(LASTING);
   private int running;
@@ -42,7 +46,7 @@ final class Conduct {
   /** How many jobs it may run on the strength of its completions. */
   private double window = 1;
 
-  /** The first start since a job last came back on time. */
+  /** The first start since a job last came back on time, on a clock that leaves out lag. */
   private long unconfirmedSince = NONE;
 
   private int extraStarts;
@@ -59,6 +63,14 @@ final class Conduct {
 
   /** How long its last job took, unless it has had strikes from a peer since. */
   private long lastRun = NONE;
+
+  Conduct(Lag lag) {
+    this.lag = lag;
+  }
+
+  Lag lag() {
+    return lag;
+  }
 
   int running() {
     return running;
@@ -98,6 +110,15 @@ final class Conduct {
     return hasHabit() && !isLong();
   }
 
+  /** Whether its latest jobs have taken markedly longer than they used to. */
+  boolean hasSlowed() {
+    return recentRun() > slowedAfter();
+  }
+
+  double slowedAfter() {
+    return SLOWED_FACTOR * habit();
+  }
+
   double overdueAfter() {
     return overdueAfter(habit());
   }
@@ -112,7 +133,7 @@ final class Conduct {
   }
 
   boolean isOverdue(long now) {
-    return unconfirmedSince != NONE && now - unconfirmedSince > overdueAfter();
+    return unconfirmedSince != NONE && now - lag.total() - unconfirmedSince > overdueAfter();
   }
 
   int strikes(long now) {
@@ -158,7 +179,7 @@ final class Conduct {
     debt = debt(now);
     countedAt = now;
     extraStarts = strikes(now) > 0 ? strikes(now) : extraStarts;
-    unconfirmedSince = Math.min(unconfirmedSince, now);
+    unconfirmedSince = Math.min(unconfirmedSince, now - lag.total());
     startedAt = now;
     runningAtLastStart = ++running;
   }

@@ -5,7 +5,7 @@ public final class Flow<D extends Demand> {
   private final D demand;
   private final long id;
 
-  private final Conduct conduct = new Conduct();
+  private final Conduct conduct;
 
   private final Parole parole = new Parole();
 
@@ -21,7 +21,8 @@ public final class Flow<D extends Demand> {
 
   private boolean hasHabitElsewhere;
 
-  Flow(D demand, long id) {
+  Flow(D demand, long id, Lag lag) {
+    conduct = new Conduct(lag);
     this.demand = demand;
     this.id = id;
   }
@@ -64,7 +65,7 @@ public final class Flow<D extends Demand> {
   public boolean isFavoured(long now) {
     // One that has yet to run here must get its first try, or it would be evicted untried.
     int strikesMax = conduct.startedAt() == Times.NEVER ? Conduct.STRIKES_MAX - 1 : 0;
-    return strikes(now) <= strikesMax && !sluggish;
+    return strikes(now) <= strikesMax && (!sluggish || parole.isQuick());
   }
 
   /** Only then can its late jobs be called slow. */

@@ -1,37 +1,51 @@
 package io.tidewater.dispatch.policy;
 
 import static io.tidewater.dispatch.policy.Times.LASTING;
+import static io.tidewater.dispatch.policy.Times.MEMORY;
 import static io.tidewater.dispatch.policy.Times.NEVER;
 
+import io.tidewater.protocol.Penalty;
+
 /**
- * The way out of the sluggish types' limit for one that has kept up beside them, and so has another
- * downstream. Any other must catch up, which only a quick one can, as it goes first.
+ * What speaks for a type beside slow ones. One that has run well beside them has another
+ * downstream, so it soon leaves their limit. Any other goes first within it while it is quick.
  */
 final class Parole {
-  private boolean hasKeptUp;
+  /** It grows with each release, so that a type that is to blame after all gets out less often. */
+  private static final Penalty TERM = new Penalty(LASTING / 4, LASTING);
 
-  /** Doubles with each release, so a type that is to blame after all seldom gets out. */
+  private static final int LEAD_MAX = 2 * Conduct.STRIKES_MAX;
+
+  private long ranWellAt = NEVER;
   private long term;
-
   private long slowAt = NEVER;
+
+  /** By how many its latest quick jobs outnumber the others. */
   private int quickLead;
 
-  void ranUnderLimit(boolean quickly) {
-    quickLead = Math.clamp(quickLead + (quickly ? 1 : -1), 0, 2 * Conduct.STRIKES_MAX);
+  void ran(boolean quickly, long now) {
+    quickLead = Math.clamp(quickLead + (quickly ? 1 : -1), 0, LEAD_MAX);
+    if (quickLead == 0 && now - ranWellAt > MEMORY) {
+      // This is no hiccup: its own downstream has slowed too.
+      ranWellAt = NEVER;
+    }
   }
 
-  /** Whether most of its latest jobs were far shorter than those that fill the limit. */
   boolean isQuick() {
     return quickLead > 0;
   }
 
-  void keptUpBesideSlowTypes() {
-    hasKeptUp = true;
-    term = LASTING / 4;
+  boolean isSteadilyQuick() {
+    return quickLead == LEAD_MAX;
   }
 
-  boolean isEligible() {
-    return hasKeptUp;
+  void ranWellBesideSlowTypes(long now) {
+    ranWellAt = now;
+    term = TERM.first();
+  }
+
+  long ranWellAt() {
+    return ranWellAt;
   }
 
   void wasSlow(long now) {
@@ -39,10 +53,10 @@ final class Parole {
   }
 
   boolean tryGrant(long now) {
-    if (!hasKeptUp || now - slowAt < term) {
+    if (now - slowAt < term) {
       return false;
     }
-    term *= 2;
+    term = TERM.after(term);
     return true;
   }
 }

@@ -7,6 +7,7 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
   private final long startedAt;
   private final boolean wasBehind;
   private final double heldTimeAtStart;
+  private final long lagAtStart;
 
   private long heldBackNanos;
   private boolean ignoredAsLoad;
@@ -18,6 +19,7 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
     this.tier = tier;
     this.startedAt = startedAt;
     this.wasBehind = wasBehind;
+    lagAtStart = flow.conduct().lag().total();
   }
 
   Flow<D> flow() {
@@ -61,12 +63,20 @@ public final class Run<D extends Demand> extends RunningJobs.Link<D> {
     return quick;
   }
 
+  /** One that spans a stall may have lost its lease, however well its downstream is. */
   boolean tellsOfLoad() {
-    return !ignoredAsLoad;
+    return !ignoredAsLoad && startedAt >= flow.conduct().lag().stallEndedAt();
   }
 
+  /**
+   * Its handler may or may not have been running while the dispatcher lagged. So it counts as being
+   * as near to its type's recent runs as that allows, and lag neither condemns nor clears a type.
+   */
   long took(long now) {
-    return Math.max(0, now - startedAt - heldBackNanos);
+    Conduct conduct = flow.conduct();
+    long most = Math.max(0, now - startedAt - heldBackNanos);
+    long least = most - (conduct.lag().total() - lagAtStart);
+    return conduct.recentRun() == 0 ? most : Math.clamp((long) conduct.recentRun(), least, most);
   }
 
   /** By how much it has outlasted its type's habit, unless that is noise. */

@@ -21,6 +21,7 @@ public final class SlotController<D extends Demand> {
   private static final int FLOWS_PER_STEP = 4_096;
 
   private final Slots slots;
+  private final Lag lag;
   private final Shares shares;
   private final WaitingFlows<D> waiting;
   private final RunningJobs<D> running = new RunningJobs<>();
@@ -52,8 +53,9 @@ public final class SlotController<D extends Demand> {
   private long reviewedAt = NEVER;
   private @Nullable Flow<D> chosenToCatchUp;
 
-  public SlotController(Slots slots) {
+  public SlotController(Slots slots, Lag lag) {
     this.slots = slots;
+    this.lag = lag;
     search = new ConcurrencySearch(slots);
     shares = new Shares(slots);
     slowdown = new Slowdown(shares, running);
@@ -64,7 +66,7 @@ public final class SlotController<D extends Demand> {
 
   public Flow<D> open(D demand) {
     headroom.flowsChanged(1);
-    return new Flow<>(demand, flowsMade++);
+    return new Flow<>(demand, flowsMade++, lag);
   }
 
   /** Only for one that runs nothing. */
@@ -93,6 +95,9 @@ public final class SlotController<D extends Demand> {
   public void review(long now) {
     if (now - reviewedAt < NOISE) {
       return;
+    }
+    if (lag.stallEndedAt() > reviewedAt) {
+      search.stalled(now);
     }
     reviewedAt = now;
     if (unreviewed.isEmpty()) {
@@ -344,6 +349,11 @@ public final class SlotController<D extends Demand> {
   /** Whether so many slots are being left free that more would only be left free too. */
   public boolean isHoldingBack() {
     return slots.isExact() && slots.free() > Math.max(shares.assured(), 1);
+  }
+
+  /** Whether the flow's backlog is no part of the one that slow types have, or have left. */
+  public boolean isBystander(Flow<D> flow, long now) {
+    return classifier.isBystander(flow, now);
   }
 
   /** For a flow that has nothing waiting. It holds up nobody, so it is judged later. */

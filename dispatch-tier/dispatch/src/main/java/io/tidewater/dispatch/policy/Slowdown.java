@@ -13,6 +13,10 @@ final class Slowdown {
   private boolean wasOn;
   private boolean harms;
 
+  // An incident is a slowdown together with the drain of the backlog that it leaves.
+  private long incidentBeganAt = NEVER;
+  private long incidentSeenAt = NEVER;
+
   Slowdown(Shares shares, RunningJobs<?> running) {
     this.shares = shares;
     this.running = running;
@@ -40,6 +44,15 @@ final class Slowdown {
   /** Whether a further job of each type that runs one would take half of the free slots. */
   boolean isCrowded() {
     return shares.slots().free() <= 2 * running.flows();
+  }
+
+  void noteIncident(long now) {
+    incidentBeganAt = now - incidentSeenAt > Times.MEMORY ? now : incidentBeganAt;
+    incidentSeenAt = now;
+  }
+
+  boolean isInPresentIncident(long time, long now) {
+    return time >= incidentBeganAt && now - incidentSeenAt <= Times.MEMORY;
   }
 
   /** The last time at which there was none. */

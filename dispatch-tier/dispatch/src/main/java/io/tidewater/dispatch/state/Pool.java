@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.dispatch.policy.Lag;
 import io.tidewater.dispatch.policy.SlotController;
 import io.tidewater.platform.Invariant;
 import io.tidewater.protocol.TypeSet;
@@ -47,7 +48,7 @@ public final class Pool {
   private final JobQueue queue;
   private final Key key;
   private final PoolSlots slots = new PoolSlots(this);
-  private final SlotController<Claim> controller = new SlotController<>(slots);
+  private final SlotController<Claim> controller;
   private final DownstreamLine line = new DownstreamLine();
 
   /** In order of arrival. */
@@ -75,7 +76,8 @@ public final class Pool {
   /** Of the jobs that its takers were given, and their sockets have yet to take. */
   private long unsentBytes;
 
-  public Pool(JobQueue queue, Key key) {
+  public Pool(JobQueue queue, Key key, Lag lag) {
+    controller = new SlotController<>(slots, lag);
     this.queue = queue;
     this.key = key;
     this.types = isSparse() ? key.types() : new HashSet<>(key.types());

@@ -49,7 +49,7 @@ class SlotControllerTest {
   }
 
   private final SlotController<Backlog> controller =
-      new SlotController<>(new BusySlots(100, 0, true));
+      new SlotController<>(new BusySlots(100, 0, true), new Lag());
   private final List<Flow<Backlog>> flows =
       Stream.generate(() -> controller.open(new Backlog())).limit(FLOWS).toList();
 
@@ -68,7 +68,7 @@ class SlotControllerTest {
 
   @Test
   void slowTypesLeaveAQuarterOfThePoolFreeForSomeSecondsOnceAStallIsExpected() {
-    var pool = new SlotController<Backlog>(new BusySlots(100, 20, true));
+    var pool = new SlotController<Backlog>(new BusySlots(100, 20, true), new Lag());
     Flow<Backlog> slow = pool.open(new Backlog());
     pool.open(new Backlog());
     for (int job = 0; job < 80; job++) {

@@ -1,5 +1,6 @@
 package io.tidewater.consensus.raft;
 
+import io.tidewater.protocol.Penalty;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.Membership;
@@ -43,8 +44,7 @@ final class LazyReplication {
   private static final int STRAINED_WRITES = 4;
   private static final long PAUSE_MILLIS = 40;
   private static final long TICKS_PER_WEIGHING = 3 * DELAY_MILLIS / Component.TICK_MILLIS;
-  private static final long REST_MILLIS_MIN = 200;
-  private static final long REST_MILLIS_MAX = 2_000;
+  private static final Penalty REST_MILLIS = new Penalty(200, 2_000);
 
   private record Applied(long index, long millis) {}
 
@@ -67,7 +67,7 @@ final class LazyReplication {
   private int heldTicks;
   private long wholeBytes;
   private long keptBytes;
-  private long restMillis = REST_MILLIS_MIN;
+  private long restMillis = REST_MILLIS.first();
 
   LazyReplication(Replica replica, Leader leadership) {
     this.replica = replica;
@@ -186,9 +186,9 @@ final class LazyReplication {
   private void weighSaving() {
     if (isThick() && keptBytes > wholeBytes * 7 / 8) {
       pausedUntilMillis = host.now() + restMillis;
-      restMillis = Math.min(2 * restMillis, REST_MILLIS_MAX);
+      restMillis = REST_MILLIS.after(restMillis);
     } else {
-      restMillis = REST_MILLIS_MIN;
+      restMillis = REST_MILLIS.first();
     }
     wholeBytes = 0;
     keptBytes = 0;

@@ -1,5 +1,6 @@
 package io.tidewater.consensus.wal;
 
+import io.tidewater.protocol.Penalty;
 import io.tidewater.protocol.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,8 +23,8 @@ public final class Strain {
   /** Slow writes may take one part in so many of the time. */
   private static final int TOLERATED_PARTS = 100;
 
-  private static final long HOLD_NANOS_MIN = TimeUnit.SECONDS.toNanos(30);
-  private static final long HOLD_NANOS_MAX = 16 * HOLD_NANOS_MIN;
+  private static final Penalty HOLD_NANOS =
+      new Penalty(TimeUnit.SECONDS.toNanos(30), TimeUnit.MINUTES.toNanos(8));
 
   private final Clock clock;
   private final LongSupplier waitedForCoreNanos;
@@ -58,8 +59,7 @@ public final class Strain {
     if (excessNanos == EXCESS_NANOS_MAX) {
       long wellNanos = now - strainedUntilNanos;
       if (wellNanos >= 0) {
-        holdNanos =
-            wellNanos < holdNanos ? Math.min(2 * holdNanos, HOLD_NANOS_MAX) : HOLD_NANOS_MIN;
+        holdNanos = HOLD_NANOS.after(wellNanos < holdNanos ? holdNanos : 0);
       }
       strainedUntilNanos = now + holdNanos;
     }
