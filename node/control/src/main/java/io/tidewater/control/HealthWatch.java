@@ -1,8 +1,8 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.Penalty;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.protocol.ClusterMap;
+import io.tidewater.protocol.Penalty;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +19,7 @@ import java.util.function.ToLongFunction;
  */
 final class HealthWatch {
   private static final int TIMES_THE_MEDIAN = 4;
-  
+
   /** A failed node's rest, in times the wait after which it has failed. */
   private static final Penalty REST = new Penalty(1, 32);
 
@@ -124,8 +124,7 @@ final class HealthWatch {
     long wellMillis = nowMillis - history.ailedAtMillis;
     long patienceMillis = downMillis / PARTS_UNTIL_SICK;
     boolean rests = history.health == Health.FAILED && report.shardsKept() == 0;
-    long recoveryMillis =
-        rests ? downMillis * history.rest : patienceMillis;
+    long recoveryMillis = rests ? downMillis * history.rest : patienceMillis;
     if (wellMillis == 0 && history.ailingMillis == downMillis) {
       return Health.FAILED;
     }

@@ -1,10 +1,10 @@
 package io.tidewater.control;
 
-import io.tidewater.protocol.Penalty;
 import io.tidewater.control.ControlMessage.Heartbeat;
 import io.tidewater.control.ControlMessage.Load;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.Penalty;
 import io.tidewater.protocol.Topology;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -143,6 +143,8 @@ final class RoomWatch {
                 .map(Heartbeat::load)
                 .filter(load -> load.intake() > 0)
                 .mapToDouble(Load::commitMicros));
+    double usualLag =
+        Room.median(reports.values().stream().mapToDouble(each -> each.load().lagMicros()));
     double harmless = Math.max(COMMIT_MICROS_MIN, TIMES_THE_USUAL_COMMIT * usualCommit);
     boolean isRelief =
         histories.entrySet().stream()
@@ -154,13 +156,14 @@ final class RoomWatch {
       history.hasReturned |= history.recent.isEmpty() && works.containsKey(node);
       countRoles(history, counts.getOrDefault(node, 0), isRelief, nowMillis);
       double work = fixedWork + works.getOrDefault(node, 0.0);
-      double latest = Math.max(cpuLoadOf(report.load()), linkLoad);
+      double cpuLoad = cpuLoadOf(report.load(), usualLag);
+      double latest = Math.max(cpuLoad, linkLoad);
       add(history, latest, work, nowMillis);
       history.work = work;
       // A load that has passed is no reason to move anything.
       history.load = Math.min(history.loadPerWork * work, latest);
       history.hasBeenReady |= report.ready() && !report.warming();
-      logChange(node, history, report.load(), history.isSettled(nowMillis));
+      logChange(node, history, report.load(), cpuLoad, history.isSettled(nowMillis));
     });
     return rooms(works.keySet(), nowMillis);
   }
@@ -245,9 +248,10 @@ final class RoomWatch {
     }
   }
 
-  private static void logChange(int node, History history, Load load, boolean isSettled) {
+  private static void logChange(
+      int node, History history, Load load, double cpuLoad, boolean isSettled) {
     // It is the measure that counts here, and not what a role's move is expected to do to it.
-    double measured = Math.max(history.loadPerWork * history.work, cpuLoadOf(load));
+    double measured = Math.max(history.loadPerWork * history.work, cpuLoad);
     boolean isShort = history.isReportedShort ? measured >= Room.AMPLE : history.load >= Room.SHORT;
     if (isShort != history.isReportedShort && history.hasBeenReady && isSettled) {
       history.isReportedShort = isShort;
@@ -264,12 +268,19 @@ final class RoomWatch {
   /** Its neighbours' commit times then say nothing of their own links. */
   private static boolean holdsUpCommits(int node, Map<Integer, Heartbeat> reports) {
     Heartbeat report = reports.get(node);
-    return report == null || cpuLoadOf(report.load()) >= Room.AMPLE;
+    return report == null || cpuLoadOf(report.load(), 0) >= Room.AMPLE;
   }
 
-  /** Only the lag shows a process that is frozen now and then, or a machine without statistics. */
-  private static double cpuLoadOf(Load load) {
-    return Math.max(load.busyPercent() / 100.0, loadOfDelay((double) load.lagMicros()));
+  /**
+   * Only the lag shows a process that is frozen now and then, or a machine without statistics. But
+   * neighbours' turns delay an idle node as much as a busy one. So where most nodes lag alike, and
+   * no move would end that, the lag counts only as far as the node's own work can explain it.
+   */
+  private static double cpuLoadOf(Load load, double usualLagMicros) {
+    double busy = load.busyPercent() / 100.0;
+    double explained = Math.min(loadOfDelay((double) load.lagMicros()), 2 * busy);
+    double unusual = loadOfDelay(load.lagMicros() - 2 * usualLagMicros);
+    return Math.max(busy, Math.max(explained, unusual));
   }
 
   /** As in a simple queue, whose delay grows with load / (1 - load). */

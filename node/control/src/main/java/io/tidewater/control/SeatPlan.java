@@ -136,7 +136,8 @@ final class SeatPlan {
       return new Seat(hash, heir, 0);
     }
     boolean stepIsDue = known.seatedMillis() >= STEP_MILLIS;
-    if (seat.next() != 0 && mayReceive(seat.next(), seat)) {
+    // The workers that arrive raise the heir's lag, so that must not call the move off.
+    if (seat.next() != 0 && able.contains(seat.next()) && survey.mayFinishRelieving(seat.next())) {
       return stepIsDue ? new Seat(hash, seat.next(), 0, 0, seat.dispatcher()) : seat;
     }
     boolean isDraining = seat.former() != 0 && !stepIsDue && !isGone(seat.former());

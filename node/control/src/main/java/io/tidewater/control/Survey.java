@@ -224,6 +224,11 @@ record Survey(
         && heir.lagMicros() <= 2 * Math.max(LAG_MICROS_MIN, node(holder).lagMicros());
   }
 
+  /** Whether a hand-over that has begun may go on. */
+  boolean mayFinishRelieving(int node) {
+    return isResponsive(node) && !node(node).stopping();
+  }
+
   long lagMicrosOf(int node) {
     return isResponsive(node) ? node(node).lagMicros() : 0;
   }

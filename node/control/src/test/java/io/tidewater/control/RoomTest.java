@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterMap.Member;
 import io.tidewater.protocol.ClusterMap.Shard;
+import io.tidewater.protocol.Seating;
 import io.tidewater.protocol.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +95,32 @@ class RoomTest {
     assertThat(leadsAt(1)).isEqualTo(before);
     cluster.run(4 * SECOND);
     assertThat(leadsAt(1)).isLessThan(before);
+  }
+
+  @Test
+  void rolesGoHomeWhereNeighboursMakeAllNodesLagAlike() {
+    setCosts(0.3);
+    cluster.machines.values().forEach(machine -> machine.lagMicros = 30_000);
+    cluster.stop(1);
+    cluster.run(20 * SECOND);
+    cluster.start(1);
+    cluster.run(MINUTE);
+    assertAllIsAtHome();
+  }
+
+  @Test
+  void aSeatsHandOverIsFinishedThoughItsHeirLagsAsTheWorkersArrive() {
+    cluster.stop(1);
+    cluster.run(20 * SECOND);
+    cluster.start(1);
+    cluster.tickMillis = 250;
+    for (int ticks = 0; seats().noneMatch(seat -> seat.next() == 1); ticks++) {
+      assertThat(ticks).isLessThan(240);
+      cluster.run(250);
+    }
+    cluster.machine(1).lagMicros = 50_000;
+    cluster.run(SECOND);
+    assertThat(seats()).anyMatch(seat -> seat.dispatcher() == 1);
   }
 
   @Test
@@ -217,6 +245,10 @@ class RoomTest {
     cluster.replaceControlLeader();
     cluster.run(5 * MINUTE);
     assertThat(changes).isEmpty();
+  }
+
+  private Stream<Seating.Seat> seats() {
+    return new Topology(cluster.map).seatingOf(QUEUE).seats().stream();
   }
 
   private void setCosts(double cost) {
