@@ -1,6 +1,5 @@
 package io.tidewater.dispatch;
 
-import io.tidewater.dispatch.policy.Lag;
 import io.tidewater.dispatch.buffer.Expiries;
 import io.tidewater.dispatch.buffer.Prefetcher;
 import io.tidewater.dispatch.catalog.Catalog;
@@ -19,7 +18,9 @@ import io.tidewater.dispatch.peers.Lender;
 import io.tidewater.dispatch.peers.Restarts;
 import io.tidewater.dispatch.peers.SharedFindings;
 import io.tidewater.dispatch.peers.Shortages;
+import io.tidewater.dispatch.policy.Lag;
 import io.tidewater.dispatch.state.Agenda;
+import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobQueue;
 import io.tidewater.dispatch.state.JobType;
 import io.tidewater.dispatch.state.Nanos;
@@ -339,7 +340,12 @@ public final class Dispatcher implements Component {
   }
 
   private void typeChanged(JobType type, long now) {
-    type.claims().forEach(claim -> claim.pool().controller().withdraw(claim.flow()));
+    for (Claim claim : type.claims()) {
+      // A type's other records may still be waiting.
+      if (!claim.takesTurns()) {
+        claim.pool().controller().withdraw(claim.flow());
+      }
+    }
     prefetcher.reconsider(type, now);
     expiries.policyChanged(type);
     agenda.offer(type);

@@ -15,6 +15,7 @@ import io.tidewater.dispatch.state.Lease;
 import io.tidewater.dispatch.state.Matcher;
 import io.tidewater.dispatch.state.Pool;
 import io.tidewater.dispatch.state.Taker;
+import io.tidewater.dispatch.state.TypeDemand;
 import io.tidewater.protocol.ClusterMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -75,9 +76,10 @@ final class Scheduler {
     for (JobType type = agenda.types().poll(); type != null; type = agenda.types().poll()) {
       type.leaveAgenda();
       suspects.note(type);
+      type.claims().forEach(Claim::mayHaveJob);
       if (startWhereSlotsAbound(type, now)) {
         agenda.offer(type);
-      } else if (type.canStart(now)) {
+      } else if (type.canStart(now) || type.turnsAwaitPull()) {
         for (Claim claim : type.claims()) {
           claim.pool().controller().offer(claim.flow(), now);
           agenda.wake(claim.pool());
@@ -113,6 +115,7 @@ final class Scheduler {
       Claim claim = type.nextClaim();
       Pool pool = claim.pool();
       if (!pool.key().polled()
+          && !(claim.takesTurns() && type.breaker().isOpen())
           && pool.freeSlots() - (limited ? 1 : type.buffered()) >= pool.slots() / 4
           && !pool.controller().hasWaiters()) {
         pool.controller().review(now);
@@ -137,13 +140,13 @@ final class Scheduler {
   private void fill(Pool pool, long now) {
     pool.slotCounts().count(now);
     pool.controller().review(now);
-    List<Flow<Claim>> passed = new ArrayList<>();
+    List<Flow<TypeDemand>> passed = new ArrayList<>();
     while (pool.freeSlots() > 0 && outbox.hasRoomFor(pool)) {
-      Flow<Claim> flow = pool.controller().next(now);
+      Flow<TypeDemand> flow = pool.controller().next(now);
       if (flow == null) {
         break;
       }
-      Claim claim = flow.demand();
+      Claim claim = flow.demand().next(now);
       Taker taker = leases.failedTypes().takerFor(claim, now);
       if (taker == null) {
         pool.controller().withdraw(flow);
@@ -195,6 +198,7 @@ final class Scheduler {
     boolean isProbeOfNewest = type.breaker().isOpen() && job == job.lane().newest();
     Lease lease = leases.start(job, claim, taker, now);
     leases.failedTypes().started(taker, type, now);
+    claim.tookTurn();
     type.started(job, now);
     outbox.add(lease, job, now);
     if (isProbeOfNewest) {
@@ -205,6 +209,9 @@ final class Scheduler {
   }
 
   private void noteProbing(JobType type, long now) {
+    if (type.turnsAwaitPull()) {
+      probed.add(type);
+    }
     if (type.buffered() > 0 && (type.breaker().isOpen() || type.hasPriorities())) {
       probed.add(type);
       for (Lane lane : type.lanes()) {

@@ -25,7 +25,7 @@ public final class Adoptions {
     void runs(Taker taker, String type, long adoptedAt);
   }
 
-  private record Job(Claim claim, Run<Claim> run, long adoptedAt) {}
+  private record Job(Claim claim, Run<TypeDemand> run, long adoptedAt) {}
 
   private final Pool pool;
   private final Memory memory;

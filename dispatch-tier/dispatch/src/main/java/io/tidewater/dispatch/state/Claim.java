@@ -1,23 +1,26 @@
 package io.tidewater.dispatch.state;
 
-import io.tidewater.dispatch.policy.Demand;
 import io.tidewater.dispatch.policy.Flow;
 import io.tidewater.platform.Invariant;
 
-/** One type's use of one pool's slots. */
-public final class Claim implements Demand {
+/** One record's use of one pool's slots. */
+public final class Claim {
   public static final int BYTES = 280;
 
   private final JobType type;
   private final Pool pool;
-  private final Flow<Claim> flow;
+  private final TypeDemand demand;
   private int running;
   private int suspectSlots;
 
   public Claim(JobType type, Pool pool) {
     this.type = type;
     this.pool = pool;
-    flow = pool.controller().open(this);
+    Claim sibling = type.queue().anyClaimOn(pool, type.name());
+    demand = sibling == null ? new TypeDemand(this) : sibling.demand;
+    if (sibling != null) {
+      demand.join();
+    }
   }
 
   public JobType type() {
@@ -28,8 +31,28 @@ public final class Claim implements Demand {
     return pool;
   }
 
-  public Flow<Claim> flow() {
-    return flow;
+  /** That of all the records of its type. */
+  public Flow<TypeDemand> flow() {
+    return demand.flow();
+  }
+
+  /** Whether its type has had other records in this pool. */
+  public boolean takesTurns() {
+    return demand.isShared();
+  }
+
+  boolean turnsAwaitPull() {
+    return demand.awaitsPull();
+  }
+
+  /** Precedes asking the pool's controller for a slot. */
+  public void mayHaveJob() {
+    demand.mayHaveJob(this);
+  }
+
+  /** Precedes the job's leaving its record. */
+  public void tookTurn() {
+    demand.started(this);
   }
 
   public void leaseStarted(Lease lease) {
@@ -68,31 +91,6 @@ public final class Claim implements Demand {
   }
 
   public void close() {
-    pool.controller().close(flow);
-  }
-
-  @Override
-  public boolean canStart(long now) {
-    return type.canStart(now);
-  }
-
-  @Override
-  public long waitedFor(long now) {
-    return type.waitedFor(now);
-  }
-
-  @Override
-  public int jobs() {
-    return type.buffered();
-  }
-
-  @Override
-  public void strikesChanged(int strikes) {
-    type.tellPeers(strikes);
-  }
-
-  @Override
-  public double weight() {
-    return type.policy().weight();
+    demand.leave(this);
   }
 }

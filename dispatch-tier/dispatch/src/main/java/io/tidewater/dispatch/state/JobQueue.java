@@ -1,5 +1,6 @@
 package io.tidewater.dispatch.state;
 
+import io.tidewater.dispatch.policy.Breaker;
 import io.tidewater.protocol.TypeName;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -76,6 +77,26 @@ public final class JobQueue {
   public Stream<JobType> recordsOf(String type) {
     return Stream.concat(
         Stream.ofNullable(types.get(type)), ofTenants.getOrDefault(type, Set.of()).stream());
+  }
+
+  /** Of a record of a type that has limited tenants. */
+  @Nullable Claim anyClaimOn(Pool pool, String type) {
+    return !ofTenants.containsKey(type)
+        ? null
+        : recordsOf(type)
+            .flatMap(each -> each.claims().stream())
+            .filter(claim -> claim.pool() == pool)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** All the records of a type have the same, as they have the same downstream. */
+  Breaker breakerFor(String type) {
+    JobType common = types.get(type);
+    Set<JobType> others = ofTenants.get(type);
+    return common != null
+        ? common.breaker()
+        : others != null ? others.iterator().next().breaker() : new Breaker();
   }
 
   public void add(JobType type) {

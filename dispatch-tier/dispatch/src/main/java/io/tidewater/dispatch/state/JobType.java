@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One type in one queue: its jobs, in a lane for each priority, and who can run them. A limited
- * tenant's jobs of the type have such a record to themselves, under the tenant's limit too.
+ * tenant's jobs of the type have such a record to themselves, under the tenant's limit too. A
+ * type's records share its {@link Breaker}, and its {@link TypeDemand} in each pool.
  */
 public final class JobType implements Throttle.Owner {
   /** A type is behind once its next job has waited this long. */
@@ -32,7 +33,7 @@ public final class JobType implements Throttle.Owner {
   private final List<Claim> claims = new ArrayList<>(1);
   private final Lane normal;
   private final Throttle throttle = new Throttle(this);
-  private final Breaker breaker = new Breaker();
+  private final Breaker breaker;
   private final PeerResults peerResults = new PeerResults();
   private final Agenda agenda;
   private PolicyInForce policy;
@@ -83,6 +84,7 @@ public final class JobType implements Throttle.Owner {
     lanes = List.of(normal);
     this.queue = queue;
     name = lane.type();
+    breaker = queue.breakerFor(name);
     this.policy = policy;
     this.agenda = agenda;
   }
@@ -364,6 +366,34 @@ public final class JobType implements Throttle.Owner {
     return lane(shares.next(bufferedPriorities()));
   }
 
+  /** Among its jobs here and in the log. */
+  Priority highestPriority() {
+    int waiting = shares == null ? 0 : waitingPriorities();
+    return waiting == 0
+        ? Priority.NORMAL
+        : Priority.ALL.get(Integer.numberOfTrailingZeros(waiting));
+  }
+
+  /** Whether the jobs of its highest priority are on their way here. */
+  boolean awaitsPull(long now) {
+    Lane lane = lane(highestPriority());
+    return lane.buffered() == 0 && throttle.isOpen(now) && !breaker.isOpen() && lane.isAwaited(now);
+  }
+
+  /** Whether its type's records stand in line, but must wait for the jobs whose turn it is. */
+  public boolean turnsAwaitPull() {
+    for (Claim claim : claims) {
+      if (claim.turnsAwaitPull()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  int tenantsInLine() {
+    return nextLane().tenants();
+  }
+
   private int bufferedPriorities() {
     int all = 0;
     for (Lane lane : lanes) {
@@ -402,13 +432,17 @@ public final class JobType implements Throttle.Owner {
     boolean wasOpen = breaker.isOpen();
     breaker.firstAttemptFailed(now);
     if (!wasOpen && breaker.isOpen()) {
-      lanes.forEach(Lane::putRetriesFirst);
+      for (JobType each : queue.recordsOf(name).toList()) {
+        each.lanes.forEach(Lane::putRetriesFirst);
+        // The scheduler then keeps offering it, for its probes and for the end of the outage.
+        each.offer();
+      }
       claims.forEach(claim -> claim.flow().beganToFail());
     }
   }
 
   void tellPeers(int strikes) {
-    if (queue.peers().wide() && tenant() == null) {
+    if (queue.peers().wide()) {
       agenda.strikes().put(this, strikes);
     }
   }

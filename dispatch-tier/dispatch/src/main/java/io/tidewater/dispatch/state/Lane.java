@@ -63,6 +63,11 @@ public final class Lane {
     return buffered;
   }
 
+  /** Those that have jobs here; 1 if none has. */
+  int tenants() {
+    return rounds == null ? 1 : rounds.tenants();
+  }
+
   /** The first in line. */
   @Nullable BufferedJob oldest() {
     return oldest;

@@ -67,7 +67,7 @@ public final class Lease extends HeldJob {
   /** Its worker has completed the job, and was sent to the shard with the result. */
   private boolean sentToShard;
 
-  private final Run<Claim> run;
+  private final Run<TypeDemand> run;
   private final Chain.Link<Lease> amongYoung = new Chain.Link<>(this);
   private final Chain.Link<Lease> atWorker = new Chain.Link<>(this);
   private Chain.@Nullable Link<Lease> atPoller;
@@ -80,7 +80,7 @@ public final class Lease extends HeldJob {
       BufferedJob job,
       LeaseToken token,
       Claim claim,
-      Run<Claim> run,
+      Run<TypeDemand> run,
       Taker taker,
       long lengthMillis,
       long now) {
@@ -172,7 +172,7 @@ public final class Lease extends HeldJob {
     return timed;
   }
 
-  public Run<Claim> run() {
+  public Run<TypeDemand> run() {
     return run;
   }
 

@@ -188,6 +188,7 @@ public final class Matcher {
     Claim claim = claimOf(type, pool);
     int runningBefore = pool.running();
     if (claim != null) {
+      claim.mayHaveJob();
       pool.controller().offer(claim.flow(), now);
       fill.accept(pool);
     }

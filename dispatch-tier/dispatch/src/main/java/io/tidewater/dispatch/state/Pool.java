@@ -48,7 +48,7 @@ public final class Pool {
   private final JobQueue queue;
   private final Key key;
   private final PoolSlots slots = new PoolSlots(this);
-  private final SlotController<Claim> controller;
+  private final SlotController<TypeDemand> controller;
   private final DownstreamLine line = new DownstreamLine();
 
   /** In order of arrival. */
@@ -95,7 +95,7 @@ public final class Pool {
     return slots;
   }
 
-  public SlotController<Claim> controller() {
+  public SlotController<TypeDemand> controller() {
     return controller;
   }
 

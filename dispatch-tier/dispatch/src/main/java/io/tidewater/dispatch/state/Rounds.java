@@ -24,6 +24,10 @@ final class Rounds {
     }
   }
 
+  int tenants() {
+    return tenants.size();
+  }
+
   /** Returns the job that it is to follow. The round under way takes no more, so that it ends. */
   BufferedJob add(BufferedJob job) {
     Tenant tenant = tenants.get(job.tenant());
