@@ -1,13 +1,13 @@
 package io.tidewater.dispatch;
 
-import io.tidewater.protocol.message.DispatchMessage.PoolLimit;
-import io.tidewater.protocol.message.DispatchMessage.Findings;
-import io.tidewater.dispatch.state.Pool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dispatch.state.Nanos;
+import io.tidewater.dispatch.state.Pool;
 import io.tidewater.protocol.Outcome.Action;
 import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.message.DispatchMessage.Findings;
+import io.tidewater.protocol.message.DispatchMessage.PoolLimit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -119,7 +119,8 @@ class LateHealthyTypeTest {
   /** Among dozens of dispatchers one is nearly always trying a limit, which the others follow. */
   private void keepTrying() {
     int pool = new Pool.Key(List.of(), false).hashCode();
-    var tried = new Findings(Rig.QUEUE, false, Map.of(), List.of(new PoolLimit(pool, 0, 0.86, false)));
+    var tried =
+        new Findings(Rig.QUEUE, false, Map.of(), List.of(new PoolLimit(pool, 0, 0.86, false)));
     rig.every(50 * Nanos.MILLI, () -> rig.node(1).handle(each -> each.receive(0, tried)));
   }
 

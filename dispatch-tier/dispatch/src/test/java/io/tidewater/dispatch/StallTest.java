@@ -1,17 +1,19 @@
 package io.tidewater.dispatch;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.dispatch.state.Nanos;
-import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.NodeStats;
+import io.tidewater.protocol.NodeStats.Cause;
 import io.tidewater.protocol.Outcome.Action;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The dispatcher stands still while types wait for a database that is slow, but cannot collapse. */
+/**
+ * The dispatcher stands still while types wait for a database that is slow, but cannot collapse.
+ */
 class StallTest {
   private long databaseFreeAt;
   private long wakesAt;
@@ -51,7 +53,8 @@ class StallTest {
   /** A job whose lease could not be renewed is given up, soon after the dispatcher is back. */
   private void end(Rig rig, Consumer<Action> done) {
     if (rig.now < wakesAt) {
-      rig.after(wakesAt - rig.now + rig.random.nextLong(Nanos.SECOND), () -> done.accept(Action.FAIL));
+      rig.after(
+          wakesAt - rig.now + rig.random.nextLong(Nanos.SECOND), () -> done.accept(Action.FAIL));
     } else {
       done.accept(Action.COMPLETE);
     }

@@ -349,7 +349,11 @@ public sealed interface RelayMessage extends Message {
     }
 
     public Pull(
-        TypeName name, int jobsMax, int bytesMax, boolean retriesOnly, @Nullable Boolean newestToo) {
+        TypeName name,
+        int jobsMax,
+        int bytesMax,
+        boolean retriesOnly,
+        @Nullable Boolean newestToo) {
       this(name, jobsMax, bytesMax, retriesOnly, newestToo, null);
     }
 

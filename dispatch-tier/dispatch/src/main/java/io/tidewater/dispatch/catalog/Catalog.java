@@ -1,10 +1,10 @@
 package io.tidewater.dispatch.catalog;
 
-import io.tidewater.dispatch.policy.Lag;
 import io.tidewater.dispatch.catalog.TypeEviction.Victims;
 import io.tidewater.dispatch.limits.Limiter;
 import io.tidewater.dispatch.memory.Memory;
 import io.tidewater.dispatch.memory.Memory.Use;
+import io.tidewater.dispatch.policy.Lag;
 import io.tidewater.dispatch.state.Agenda;
 import io.tidewater.dispatch.state.Claim;
 import io.tidewater.dispatch.state.JobQueue;
@@ -94,7 +94,8 @@ public final class Catalog {
       Memory memory,
       SessionTable sessions,
       Limiter limiter,
-      Agenda agenda, Lag lag,
+      Agenda agenda,
+      Lag lag,
       ObjLongConsumer<JobType> changed) {
     this.memory = memory;
     this.sessions = sessions;

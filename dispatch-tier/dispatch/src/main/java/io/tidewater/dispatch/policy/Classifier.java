@@ -29,7 +29,9 @@ final class Classifier {
     }
     if (flow.isSluggish() && runsWell(conduct, now)) {
       setSluggish(flow, false, now);
-    } else if (flow.isSluggish() && isBystander(flow, now) && flow.parole().tryGrant(now)) {
+    } else if (flow.isSluggish()
+        && slowdown.isBystander(flow, now)
+        && flow.parole().tryGrant(now)) {
       conduct.forgetRecentRuns(now);
       setSluggish(flow, false, now);
     }
@@ -79,16 +81,10 @@ final class Classifier {
     return !conduct.isOverdue(now) && (keepsHabit || search.dwarfs(conduct.recentRun()));
   }
 
-  /** Whether it has run well beside the types that are slow now, or whose backlog is draining. */
-  boolean isBystander(Flow<?> flow, long now) {
-    return slowdown.isInPresentIncident(flow.parole().ranWellAt(), now);
-  }
-
   /** In an overload even a steady type is held back, so its tier does not tell this. */
   static boolean hasSlowed(Flow<?> flow, long now) {
     Conduct conduct = flow.conduct();
-    return flow.hasHabitAnywhere()
-        && (conduct.isOverdue(now) || conduct.hasSlowed());
+    return flow.hasHabitAnywhere() && (conduct.isOverdue(now) || conduct.hasSlowed());
   }
 
   /** Call while the job still counts as running. Returns whether it was on time. */
@@ -114,19 +110,23 @@ final class Classifier {
       setSluggish(flow, behind || !onTime || !flow.parole().isQuick(), now);
     }
     boolean besideSlowTypes = slowdown.isOn(now) && now - slowdown.calmAt() > LASTING;
-    if (besideSlowTypes || (behind && !isBystander(flow, now))) {
+    if (besideSlowTypes || (behind && !slowdown.isBystander(flow, now))) {
       slowdown.noteIncident(now);
     }
     // A late type has no chance to keep up, and a short job of the slow downstream may be on time.
     boolean ranWell =
-        !behind || (flow.parole().isSteadilyQuick() && slowdown.dwarfs(4 * took, now));
+        !behind
+            || (flow.parole().isSteadilyQuick()
+                && !search.hasFoundOverload()
+                && slowdown.dwarfs(4 * Math.max(took, (long) conduct.recentRun()), now));
     if (completed && onTime && ranWell && besideSlowTypes && !flow.isSluggish()) {
       flow.parole().ranWellBesideSlowTypes(now);
     }
     // A run time becomes the habit only while it does no harm.
     boolean isFirst = !conduct.hasHabit() && !behind;
     boolean harmless = onTime || !(isFirst ? slowdown.harms() : slowdown.isOn(now));
-    if (completed && harmless && (!behind || !conduct.hasHabit())) {
+    // A late type's habit can still fall, as its first job here may have met a hand-over.
+    if (completed && harmless && (!behind || !conduct.hasHabit() || conduct.hasQuickened())) {
       conduct.learn(took, now);
     }
     conduct.finished(run.startedAt(), took, onTime, flow.demand().canStart(now), now);
@@ -144,7 +144,7 @@ final class Classifier {
     // One late completion may be chance, but where there is an overload no type may escape.
     boolean telling =
         (!completed && run.tellsOfLoad())
-            || (search.hasFoundOverload() && !isBystander(flow, now))
+            || (search.hasFoundOverload() && !slowdown.isBystander(flow, now))
             || flow.strikes(now) == STRIKES_MAX;
     boolean isOvertaken = conduct.onTimeAt() > run.startedAt();
     // A strained worker or network slows every type a little. A timeout speaks for itself.

@@ -115,6 +115,11 @@ final class Conduct {
     return recentRun() > slowedAfter();
   }
 
+  /** Whether they have taken markedly less time. */
+  boolean hasQuickened() {
+    return SLOWED_FACTOR * recentRun() < habit();
+  }
+
   double slowedAfter() {
     return SLOWED_FACTOR * habit();
   }
@@ -145,12 +150,14 @@ final class Conduct {
     return !isOverdue(now) && (isLong() || now - onTimeAt < LASTING);
   }
 
-  /** Whether nothing has come back for far longer than its latest jobs took. */
+  /** Without a habit, its jobs may simply be long. */
   boolean isHung(long now) {
-    return hasHabit()
-        && running > 0
-        && isOverdue(now)
-        && now - heardOfAt > overdueAfter(recentRun());
+    return hasHabit() && isSilent(now);
+  }
+
+  /** Whether nothing has come back for far longer than its latest jobs took. */
+  boolean isSilent(long now) {
+    return running > 0 && isOverdue(now) && now - heardOfAt > overdueAfter(recentRun());
   }
 
   boolean hasBeenIdleSince(long time) {

@@ -82,6 +82,11 @@ public final class Flow<D extends Demand> {
     conduct.forgetHabitOfOneJob();
   }
 
+  /** A type that hangs ends no job, and so would go on passing for quick. */
+  boolean goesFirstInLimit(long now) {
+    return parole.isQuick() && !conduct.isOverdue(now);
+  }
+
   boolean isSluggish() {
     return sluggish;
   }

@@ -73,7 +73,9 @@ final class Headroom<D extends Demand> {
       case UNTRIED -> free > floor && (free > 1 || flows == 1 || mayTakeLastSlot(flow, now));
       case CATCHING_UP -> {
         // The reserve has grown for the healthy types that a stall held up, and this may be one.
-        int beyondAssured = flow.demand().waitedFor(now) < STALL_MAX ? least : reserve;
+        boolean mayUseIt =
+            flow.demand().waitedFor(now) < STALL_MAX || slowdown.isBystander(flow, now);
+        int beyondAssured = mayUseIt ? least : reserve;
         int kept = held(tier) < shares.assured() ? floor : beyondAssured;
         yield free > (flow.conduct().isLong() ? reserve : kept) && running.in(tier) < shares.half();
       }

@@ -17,7 +17,8 @@ public final class Lag {
 
   /** Call it for each event. While jobs run, there is one at every tick. */
   public void isAwake(long now) {
-    long missed = Math.max(0, now - awakeAt - TICK);
+    // A tick that is late by less than another is a loop's usual jitter.
+    long missed = now - awakeAt > 2 * TICK ? now - awakeAt - TICK : 0;
     awakeAt = now;
     total += missed;
     stallEndedAt = missed > Times.BEHIND ? now : stallEndedAt;

@@ -190,6 +190,11 @@ public final class SlotController<D extends Demand> {
       if (flow == null) {
         continue;
       }
+      Flow<D> bystander = tier == Tier.UNTRIED ? admittedBystander(now) : null;
+      if (bystander != null) {
+        chosenToCatchUp = bystander;
+        return bystander;
+      }
       if (!admits(flow, tier, now)) {
         if (tier == Tier.UNTRIED) {
           // Slots must add up for it, and not go to the tiers behind.
@@ -217,6 +222,20 @@ public final class SlotController<D extends Demand> {
     return fairest;
   }
 
+  /**
+   * A late type that is known to be healthy and quick goes before the untried ones. At a dispatcher
+   * that has just started, those are mostly slow, and their tries would fill the pool for long.
+   */
+  private @Nullable Flow<D> admittedBystander(long now) {
+    Flow<D> flow = first(Tier.CATCHING_UP, now);
+    return flow != null
+            && flow.conduct().isKnownQuick()
+            && slowdown.isBystander(flow, now)
+            && admits(flow, Tier.CATCHING_UP, now)
+        ? flow
+        : null;
+  }
+
   /** Types on trial leave room by their suspicion, so one that must wait holds up no other. */
   private @Nullable Flow<D> anyAdmittedTrial(long now) {
     while (!trialsToTry.isEmpty() && slots.free() > shares.reserve()) {
@@ -236,7 +255,7 @@ public final class SlotController<D extends Demand> {
     Tier tier = placed != null ? placed : classifier.tierOf(flow, now);
     boolean behind = flow.demand().waitedFor(now) > BEHIND;
     var run = new Run<>(flow, tier, now, behind, search.heldTime(now));
-    if (tier == Tier.LIMITED && flow.parole().isQuick()) {
+    if (tier == Tier.LIMITED && flow.goesFirstInLimit(now)) {
       run.markQuick();
       quickRuns++;
     }
@@ -338,7 +357,9 @@ public final class SlotController<D extends Demand> {
 
   /** The flow has come with an old backlog, of which nothing else is known here. */
   public void inherited(Flow<D> flow, long now) {
-    hear(flow, STRIKES_MAX - 1, now);
+    if (flow.conduct().startedAt() == NEVER) {
+      hear(flow, STRIKES_MAX - 1, now);
+    }
   }
 
   /** Whether the types that are not healthy hold the part of the pool that they can count on. */
@@ -353,7 +374,7 @@ public final class SlotController<D extends Demand> {
 
   /** Whether the flow's backlog is no part of the one that slow types have, or have left. */
   public boolean isBystander(Flow<D> flow, long now) {
-    return classifier.isBystander(flow, now);
+    return slowdown.isBystander(flow, now);
   }
 
   /** For a flow that has nothing waiting. It holds up nobody, so it is judged later. */

@@ -51,8 +51,9 @@ final class Slowdown {
     incidentSeenAt = now;
   }
 
-  boolean isInPresentIncident(long time, long now) {
-    return time >= incidentBeganAt && now - incidentSeenAt <= Times.MEMORY;
+  /** Whether it has run well beside the types that are slow now, or whose backlog is draining. */
+  boolean isBystander(Flow<?> flow, long now) {
+    return flow.parole().ranWellAt() >= incidentBeganAt && now - incidentSeenAt <= Times.MEMORY;
   }
 
   /** The last time at which there was none. */

@@ -135,7 +135,7 @@ final class WaitingFlows<D extends Demand> {
     if (tier == Tier.BACKLOG && (isModest(flow) || Shares.assuredOf(count) > 0)) {
       place.catchingUp = new FlowLine.Seat();
       flowsIn(Tier.CATCHING_UP).add(flow, place.catchingUp, cost, place.rank, place.tieRank);
-    } else if (tier == Tier.LIMITED && flow.parole().isQuick()) {
+    } else if (tier == Tier.LIMITED && flow.goesFirstInLimit(now)) {
       place.catchingUp = new FlowLine.Seat();
       quick.add(flow, place.catchingUp, 0, place.rank, place.tieRank);
     }
@@ -169,7 +169,9 @@ final class WaitingFlows<D extends Demand> {
     } else if (flow.place().starved && (running == 0 || isModest(flow))) {
       return share > 0 || (running > 0 && outlastsMost(flow, now)) ? STARVED : 0;
     }
-    return running < share ? 0 : running / weight;
+    // The share of a type whose slots do not come back is rounded down.
+    boolean isBelow = flow.conduct().isSilent(now) ? running + 1 <= share : running < share;
+    return isBelow ? 0 : running / weight;
   }
 
   /** Where all jobs take seconds, the types that run one would otherwise keep every slot. */

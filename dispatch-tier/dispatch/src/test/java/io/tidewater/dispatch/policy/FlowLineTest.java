@@ -29,7 +29,7 @@ class FlowLineTest {
       if (members.isEmpty() || random.nextInt(10) < (grows ? 7 : 2)) {
         var member =
             new Member(
-                new Flow<>(null, step * 7_919L % 10_007),
+                new Flow<>(null, step * 7_919L % 10_007, new Lag()),
                 new FlowLine.Seat(),
                 random.nextInt(3),
                 random.nextInt(-2, 2),

@@ -1,11 +1,11 @@
 package io.tidewater.consensus.raft;
 
-import io.tidewater.protocol.Penalty;
 import io.tidewater.consensus.Room;
 import io.tidewater.consensus.state.Entry;
 import io.tidewater.consensus.state.Membership;
 import io.tidewater.consensus.wal.GroupStore;
 import io.tidewater.platform.Component;
+import io.tidewater.protocol.Penalty;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;

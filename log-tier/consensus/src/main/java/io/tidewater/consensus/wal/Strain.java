@@ -1,7 +1,7 @@
 package io.tidewater.consensus.wal;
 
-import io.tidewater.protocol.Penalty;
 import io.tidewater.protocol.Clock;
+import io.tidewater.protocol.Penalty;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;

@@ -23,7 +23,11 @@ import io.tidewater.platform.Platform;
 import io.tidewater.protocol.EnqueueResult;
 import io.tidewater.protocol.NewJob;
 import io.tidewater.protocol.Outcome;
+import io.tidewater.protocol.Policy;
+import io.tidewater.protocol.PolicyChange;
 import io.tidewater.protocol.QueueLoad;
+import io.tidewater.protocol.TypeName;
+import io.tidewater.protocol.message.ControlRequest;
 import io.tidewater.protocol.message.Link;
 import io.tidewater.server.node.NodeSettings;
 import io.tidewater.server.rehearsal.HostedNode;
@@ -44,18 +48,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A brownout on whole nodes in three zones, with real clients, in simulated time. Each node has the
- * jobs and workers that one of 27 has at the workload's full size. No job fails.
+ * jobs and workers that one of 27 has at the workload's full size.
  */
 final class Incident implements Time {
   static final String QUEUE = "default";
-  private static final Path WORKLOAD = Path.of("../../workloads/isolation/incident.json");
+  private static final Path WORKLOADS = Path.of("../../workloads/isolation");
   private static final int NODES_AT_FULL_SIZE = 27;
   private static final int FIRST_CLIENT = 1_000;
 
   /** The longest that an enqueue took, and that a job of a healthy type waited, in ms. */
   record Worst(long enqueue, long healthyWait) {}
 
+  /**
+   * @param dispatcherLoad small enough for the file's queue to get a dispatcher on each node
+   * @param jobsFail as often as the file says, or else never
+   */
+  record Plot(String file, QueueLoad dispatcherLoad, boolean jobsFail) {}
+
   final World world;
+  private final Plot plot;
   final List<Host<SmallNode>> nodes = new ArrayList<>();
   private final List<Host<Client>> clients = new ArrayList<>();
   private final Workload workload;
@@ -70,10 +81,17 @@ final class Incident implements Time {
   private long longestWait;
 
   Incident(long seed, int nodeCount) throws IOException {
+    this(seed, nodeCount, new Plot("incident.json", new QueueLoad(1_000, 100, 400), false));
+  }
+
+  Incident(long seed, int nodeCount, Plot plot) throws IOException {
+    this.plot = plot;
     world = new World(seed);
     workload =
         WorkloadParser.parse(
-            Files.readAllBytes(WORKLOAD), (double) nodeCount / NODES_AT_FULL_SIZE, seed);
+            Files.readAllBytes(WORKLOADS.resolve(plot.file())),
+            (double) nodeCount / NODES_AT_FULL_SIZE,
+            seed);
     scene =
         new Hand.Scene(
             workload, workload.groupOfType(), Downstreams.unshared(workload), this, new Records());
@@ -109,6 +127,13 @@ final class Incident implements Time {
     world.network().partition(side, others);
   }
 
+  /** The generator's types are numbered in the order of the file's groups. */
+  void setPaused(int type, boolean paused) {
+    var change = new PolicyChange(Policy.EMPTY.withPaused(paused), List.of());
+    var request = new ControlRequest.ChangePolicy(1, new TypeName(QUEUE, "t" + type), change);
+    nodes.getFirst().connect(_ -> {}).send(request);
+  }
+
   /** What is still waiting at the end counts too. */
   Worst runFor(long millis) {
     longestEnqueue = 0;
@@ -139,7 +164,7 @@ final class Incident implements Time {
     return new SmallNode(host, hostedOn(machine), /* startsCold= */ originNanos > 0);
   }
 
-  private static HostedNode hostedOn(Platform machine) throws IOException {
+  private HostedNode hostedOn(Platform machine) throws IOException {
     int id = machine.self();
     Pacing usual = Pacing.DEFAULT;
     var dispatcherOnEachNode =
@@ -149,7 +174,7 @@ final class Incident implements Time {
             usual.calmMillis(),
             usual.shardBytesMax(),
             usual.splits(),
-            new QueueLoad(1_000, 100, 400),
+            plot.dispatcherLoad(),
             usual.shardsMin(),
             usual.shardsPerNode(),
             usual.circles());
@@ -241,13 +266,13 @@ final class Incident implements Time {
           .start(
               scene,
               Objects.requireNonNull(stamps.get(id)),
-              1,
-              (_, _) -> host.execute(_ -> complete(lease)));
+              lease.delivery().lease().attempt(),
+              (failed, _) -> host.execute(_ -> finish(lease, failed && plot.jobsFail())));
     }
 
-    private void complete(Lease lease) {
-      Objects.requireNonNull(subscription)
-          .finish(lease, Outcome.Action.COMPLETE, "", Outcome.BY_POLICY);
+    private void finish(Lease lease, boolean failed) {
+      Outcome.Action action = failed ? Outcome.Action.FAIL : Outcome.Action.COMPLETE;
+      Objects.requireNonNull(subscription).finish(lease, action, "", Outcome.BY_POLICY);
     }
 
     @Override
