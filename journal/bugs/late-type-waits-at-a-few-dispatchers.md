@@ -2,7 +2,7 @@
 
 **Open.** **Found by** `LongBrownoutTest`, seed 1, which pauses two healthy types for 32 s in a brownout.
 
-**How it shows.** Most dispatchers have caught up 10 s after the pause. One to three have not. Each figure is one run, and any change of the code gives another course of events.
+**How it shows.** Most dispatchers have caught up 10 s after the pause. Up to seven have not. Each figure is one run, and any change of the code gives another course of events.
 
 | Build | Seconds after the pause | Longest healthy wait, s |
 |---|---|---|
@@ -13,6 +13,6 @@
 
 So the longest wait in this scenario has not been shown to be shorter than before.
 
-**Cause, in the third run.** The late dispatchers had been restarted, or were handed a seat. The slow types' [first tries](slow-types-outnumber-slots.md) held nearly all of their slots, for seconds each, and the healthy types had 7 to 10.
+**Cause, in the last two runs.** The latest dispatchers had been restarted, or were handed a seat. The slow types' [first tries](slow-types-outnumber-slots.md) held nearly all of their slots, for seconds each, and the healthy types had 5 to 10. None of those was under the limit. Why so many tries still ran half a minute after a restart was not traced.
 
 **Test.** `LongBrownoutTest.healthyTypesCatchUpWithinFifteenSecondsAndStayPrompt` is expected to fail. A bound of 10 s from 30 s on was tried too, and the last run missed it.

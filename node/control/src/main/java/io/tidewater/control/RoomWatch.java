@@ -278,7 +278,8 @@ final class RoomWatch {
    */
   private static double cpuLoadOf(Load load, double usualLagMicros) {
     double busy = load.busyPercent() / 100.0;
-    double explained = Math.min(loadOfDelay((double) load.lagMicros()), 2 * busy);
+    double ofLag = loadOfDelay((double) load.lagMicros());
+    double explained = busy == 0 ? ofLag : Math.min(ofLag, 2 * busy);
     double unusual = loadOfDelay(load.lagMicros() - 2 * usualLagMicros);
     return Math.max(busy, Math.max(explained, unusual));
   }
