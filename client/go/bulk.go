@@ -29,13 +29,21 @@ type group struct {
 type member struct {
 	// mayStartUntil is when the job needs its next check.
 	mayStartUntil time.Time
-	place         chan starter
+	owesStart     bool
+	place         chan place
+}
+
+// A place is what ends a member's wait. With neither field, it needs a check, and then joins again.
+type place struct {
+	start starter
+	// next is where the jobs of a call that is due meet again, once they have told of their starts.
+	next *group
 }
 
 // join waits for a place in a call, which begins once it is full or a member's dueAt has come.
-// It gives nil if stop ends, or if mayStartUntil or renewAt comes first.
-func (g *group) join(stop context.Context, dueAt, mayStartUntil, renewAt time.Time) starter {
-	self := &member{mayStartUntil, make(chan starter, 1)}
+// It gives an empty one if stop ends, or if mayStartUntil or renewAt comes first.
+func (g *group) join(stop context.Context, dueAt, mayStartUntil, renewAt time.Time, owesStart bool) place {
+	self := &member{mayStartUntil, owesStart, make(chan place, 1)}
 	g.mutex.Lock()
 	if g.members = append(g.members, self); len(g.members) == g.Max {
 		g.beginCall()
@@ -45,8 +53,8 @@ func (g *group) join(stop context.Context, dueAt, mayStartUntil, renewAt time.Ti
 	timer := time.NewTimer(least(time.Until(dueAt), least(time.Until(mayStartUntil), time.Until(renewAt))))
 	defer timer.Stop()
 	select {
-	case start := <-self.place:
-		return start
+	case given := <-self.place:
+		return given
 	case <-timer.C:
 	case <-stop.Done():
 	}
@@ -65,22 +73,30 @@ func (g *group) join(stop context.Context, dueAt, mayStartUntil, renewAt time.Ti
 			break
 		}
 	}
-	return nil
+	return place{}
 }
 
 // beginCall empties the group. If the process has stood still, some members may no longer start, and get no place.
 func (g *group) beginCall() {
 	var starting []*member
-	now := time.Now()
+	now, anyOwesStart := time.Now(), false
 	for _, each := range g.members {
 		if now.After(each.mayStartUntil) {
-			each.place <- nil
+			each.place <- place{}
 		} else {
-			starting = append(starting, each)
+			starting, anyOwesStart = append(starting, each), anyOwesStart || each.owesStart
 		}
 	}
 	g.members = nil
 	if len(starting) == 0 {
+		return
+	}
+	// A job that had told of its start while it waited could no longer expire.
+	if anyOwesStart {
+		next := &group{Bulk: Bulk{Max: len(starting), Wait: stragglerTime, Handler: g.Handler}, grace: g.grace}
+		for _, each := range starting {
+			each.place <- place{next: next}
+		}
 		return
 	}
 
@@ -89,10 +105,10 @@ func (g *group) beginCall() {
 	seated.Add(len(seats))
 	for i, each := range starting {
 		own := &seats[i]
-		each.place <- func(ctx context.Context, job *Job, ended func(outcome)) {
+		each.place <- place{start: func(ctx context.Context, job *Job, ended func(outcome)) {
 			*own = seat{ctx, job, ended}
 			seated.Done()
-		}
+		}}
 	}
 	go func() {
 		seated.Wait()

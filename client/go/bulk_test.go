@@ -83,3 +83,26 @@ func TestACallIsToldToStopOnlyOnceAllOfItsJobsAre(t *testing.T) {
 		}
 	}
 }
+
+func TestAPanicLeavesEachJobItsOwnFailure(t *testing.T) {
+	client, outcomes := nodeWith(t, jobsWith(2, hourMillis)...)
+	startWork(t, context.Background(), client, Worker{Bulk: bulkOf(2, time.Hour, func(_ context.Context, jobs []*Job) error {
+		jobs[0].Err = Snooze(time.Second)
+		panic("x")
+	})})
+	if both := (<-outcomes).Action + " " + (<-outcomes).Action; both != "fail release" && both != "release fail" {
+		t.Errorf("got %s", both)
+	}
+}
+
+func TestJobsThatCanExpireStayTogetherAsTheyTellOfTheirStarts(t *testing.T) {
+	jobs := jobsWith(3, hourMillis)
+	jobs[0].Expires, jobs[1].Expires = true, true
+	client, outcomes := nodeWith(t, jobs...)
+	startWork(t, context.Background(), client, Worker{Bulk: bulkOf(3, time.Hour, func(_ context.Context, jobs []*Job) error {
+		return fmt.Errorf("of %d", len(jobs))
+	})})
+	if got := <-outcomes; got.Error != "of 3" {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -103,31 +103,34 @@ func (handler Handler) start(ctx context.Context, job *Job, ended func(outcome))
 
 func call(ctx context.Context, handle func(context.Context, []*Job) error, jobs []*Job, ended func([]outcome)) {
 	watched := &watchedContext{Context: ctx}
-	ends := make([]outcome, len(jobs))
-	endAll := func(end outcome) {
-		for i := range ends {
-			ends[i] = end
-		}
-	}
-	endAll(outcome{Action: "fail", Error: "the handler's goroutine exited"})
+	err := errors.New("the handler's goroutine exited")
 	defer func() {
 		if cause := recover(); cause != nil {
-			endAll(outcome{Action: "fail", Error: shorten(fmt.Sprintf("panic: %v\n\n%s", cause, debug.Stack()))})
+			err = panicked(cause)
 		}
 		// A handler that was told to stop may have ended with its work half done.
-		if watched.isWatched.Load() && ctx.Err() != nil {
-			endAll(outcome{Action: "release"})
+		wasStopped := watched.isWatched.Load() && ctx.Err() != nil
+		ends := make([]outcome, len(jobs))
+		for i, job := range jobs {
+			if ends[i] = outcomeOf(job, err); wasStopped {
+				ends[i] = outcome{Action: "release"}
+			}
 		}
 		ended(ends)
 	}()
 	// The handler may reorder its slice.
-	err := handle(watched, append([]*Job(nil), jobs...))
-	for i, job := range jobs {
-		ends[i] = outcomeOf(job, err)
-	}
+	err = handle(watched, append([]*Job(nil), jobs...))
 }
 
-func outcomeOf(job *Job, err error) outcome {
+func panicked(cause any) error { return fmt.Errorf("panic: %v\n\n%s", cause, debug.Stack()) }
+
+func outcomeOf(job *Job, err error) (end outcome) {
+	// The error's methods are the handler's code too, and may be those of a nil pointer.
+	defer func() {
+		if cause := recover(); cause != nil {
+			end = outcome{Action: "fail", Error: shorten(panicked(cause).Error())}
+		}
+	}()
 	if job.Err != nil {
 		err = job.Err
 	}
@@ -142,7 +145,7 @@ func outcomeOf(job *Job, err error) outcome {
 		result := append([]byte(nil), job.Result...)
 		return outcome{Action: "complete", Result: result, FollowUps: job.followUps, SettlesIfRefused: job.followUps != nil}
 	}
-	end := outcome{Action: "fail"}
+	end = outcome{Action: "fail"}
 	if chosen := (*failure)(nil); errors.As(err, &chosen) {
 		end = chosen.outcome
 	}
@@ -173,4 +176,13 @@ func (c *watchedContext) Done() <-chan struct{} {
 func (c *watchedContext) Err() error {
 	c.isWatched.Store(true)
 	return c.Context.Err()
+}
+
+// Value is how context.Cause finds the context that can be cancelled, without a call of Done or Err.
+func (c *watchedContext) Value(key any) any {
+	value := c.Context.Value(key)
+	if _, isContext := value.(context.Context); isContext {
+		c.isWatched.Store(true)
+	}
+	return value
 }

@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// A policy may grant more at first than an extension can.
-const extensionMax = 12 * time.Hour
+const (
+	// A policy may grant more at first than an extension can.
+	extensionMax = 12 * time.Hour
+	// A job whose follow-ups a proxy will not pass on waits so long uncharged, as it does if they have no room.
+	noRoomSnooze = 10 * time.Second
+)
 
 // A delivery is a leased job, as the HTTP API gives it.
 type delivery struct {
@@ -83,45 +87,59 @@ func (w *worker) run(job *delivery, leasedAt time.Time) {
 	weight := weightOf(end, r.extension)
 	w.reportingBegins(weight)
 	defer w.reportingEnds(weight)
-	if _, err := w.reporter.send(context.Background(), end, r.extension); err != nil {
-		w.OnWarning(err)
+	if err := r.report(end); err != nil && err.Code == codeTooLarge && end.FollowUps != nil {
+		r.report(outcome{Lease: job.Lease, Action: "release", RetryInMillis: waitMillis(noRoomSnooze)})
 	}
+}
+
+func (r *run) report(end outcome) *Error {
+	_, err := r.reporter.send(context.Background(), end, r.extension)
+	if err != nil {
+		r.OnWarning(err)
+	}
+	return err
 }
 
 // awaitStart gives what starts the job, or nil if the job must go back.
 func (r *run) awaitStart() starter {
 	group, isBulk := r.groups[r.delivery.Type]
 	if !isBulk {
-		if !r.confirm(false) || !process.beginTurn(r.delivery) {
+		if !r.confirm(false, true) || !process.beginTurn(r.delivery) {
 			return nil
 		}
 		return r.handlerOf(r.delivery.Type).start
 	}
 	// A job steps out of its group whenever it needs a check or a renewal, so that every job of a call may start.
 	var dueAt time.Time
-	for r.confirm(!dueAt.IsZero()) && process.beginTurn(r.delivery) {
+	for mustRenew, isCalled := false, false; r.confirm(mustRenew, isCalled) && process.beginTurn(r.delivery); {
 		dueAt = orDefault(dueAt, time.Now().Add(group.Wait))
-		if start := group.join(r.stop, dueAt, time.Now().Add(r.fresh.left()), r.renewedAt.Add(r.extension/3)); start != nil {
-			return start
+		given := group.join(r.stop, dueAt, time.Now().Add(r.fresh.left()), r.renewedAt.Add(r.extension/3), r.owesStart)
+		if given.start != nil {
+			return given.start
 		}
 		process.endTurn(r.delivery)
+		if mustRenew = given.next == nil; !mustRenew {
+			group, dueAt, isCalled = given.next, time.Time{}, true
+		}
 	}
 	return nil
 }
 
 // confirm takes the steps of "Before you start a job" in docs/reference/http.md, and says whether the job may start.
-func (r *run) confirm(mustRenew bool) bool {
+// It tells of the start only if that is next.
+func (r *run) confirm(mustRenew, startsNext bool) bool {
 	for ; r.stop.Err() == nil; mustRenew = false {
 		isFresh := r.fresh.left() >= 0
-		if isFresh && !r.owesStart && !mustRenew {
+		tellsOfStart := isFresh && startsNext && r.owesStart
+		if isFresh && !tellsOfStart && !mustRenew {
 			return true
 		}
-		held, _ := r.extend(r.stop, r.owesStart && !isFresh && r.delivery.StartWithinMillis != nil)
+		held, _ := r.extend(r.stop, !tellsOfStart)
 		if !held || r.fresh.hasExpired() {
 			return false
 		}
 		r.fresh.checked(r.renewedAt)
-		r.owesStart = r.owesStart && !isFresh
+		r.owesStart = r.owesStart && !tellsOfStart
 	}
 	return false
 }

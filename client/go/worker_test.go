@@ -139,3 +139,18 @@ func TestAWrongWorkerIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// context.Cause needs Go 1.20, so this asks for the same value in a way that every version has.
+func TestAContextThatGaveAwayItsCancellerCountsAsWatched(t *testing.T) {
+	type key struct{}
+	cancelled, cancel := context.WithCancel(context.Background())
+	cancel()
+	for value, want := range map[any]string{"plain": "complete", cancelled: "release"} {
+		handle := func(ctx context.Context, _ []*Job) error { ctx.Value(key{}); return nil }
+		call(context.WithValue(cancelled, key{}, value), handle, []*Job{{}}, func(ends []outcome) {
+			if ends[0].Action != want {
+				t.Errorf("got %+v, and not %s", ends[0], want)
+			}
+		})
+	}
+}

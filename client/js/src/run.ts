@@ -1,5 +1,5 @@
 import { inspect, types } from 'node:util';
-import { JobFailure, type Outcome } from './errors.js';
+import { JobFailure, type Outcome, type TidewaterError } from './errors.js';
 import { FRESH_MS, Freshness } from './freshness.js';
 import { formOf, type NewJob } from './new-job.js';
 import { isBulky, type Outcomes } from './outcomes.js';
@@ -17,6 +17,9 @@ const RESULT_BYTES_MAX = 64 << 10;
 
 /** For a job that no handler has seen. It also takes back any word of the job's start. */
 const UNSEEN: Outcome = { action: 'release', precedes_start: true };
+
+/** For follow-ups that a proxy will not pass on. The job waits uncharged, as it does for those that have no room. */
+const NO_ROOM: Outcome = { action: 'release', retry_in_ms: 10_000 };
 
 /** Higher ones go first within a type and within a shared limit. */
 export type Priority = 'high' | 'normal' | 'low';
@@ -143,7 +146,7 @@ export class Run {
   /** Asks the cluster whether the job may still start, and gives it back if not. */
   async check(): Promise<boolean> {
     const askedAt = performance.now();
-    const holds = (await this.#renew()) && !this.#freshness.hasExpired();
+    const holds = (await this.#renew({ isCheck: true })) && !this.#freshness.hasExpired();
     if (holds) this.#freshness.checked(askedAt);
     else this.release();
     return holds;
@@ -154,7 +157,7 @@ export class Run {
     this.owesStart = false;
     return new Promise((resolve) => {
       setTimeout(resolve, FRESH_MS).unref();
-      void this.#renew(resolve);
+      void this.#renew({ written: resolve });
     });
   }
 
@@ -242,10 +245,10 @@ export class Run {
     }, ms);
   }
 
-  async #renew(written?: () => void): Promise<boolean> {
+  async #renew({ isCheck, written }: { isCheck?: boolean; written?: () => void } = {}): Promise<boolean> {
     if (this.#stale || !this.#renews) return false;
     this.#renewing = true;
-    const precedes = this.owesStart && this.delivery.start_within_ms !== undefined ? { precedes_start: true } : {};
+    const precedes = isCheck || (this.owesStart && this.delivery.start_within_ms !== undefined) ? { precedes_start: true } : {};
     const endsAt = performance.now() + this.#extensionMs;
     const status = await this.#report({ action: 'extend', lease_ms: this.#extensionMs, ...precedes }, written);
     this.#renewing = false;
@@ -294,6 +297,7 @@ export class Run {
       return (await this.outcomes.send(this.delivery.lease, this.#extensionMs, outcome, written)).status;
     } catch (error) {
       this.warn(error as Error);
+      if (outcome.enqueue && (error as TidewaterError).code === 'too_large') await this.#report(NO_ROOM);
       return undefined;
     }
   }

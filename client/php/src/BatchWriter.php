@@ -21,8 +21,8 @@ final class BatchWriter
     private int $unsentBytes = 0;
     private int $parts = 0;
 
-    /** It stays, so that no later call can pass over a part that was not saved. */
-    private ?Failure $failure = null;
+    /** It stays, so that no later call can pass over a part that may be missing. */
+    private ?\Throwable $failure = null;
 
     /**
      * @internal
@@ -43,12 +43,14 @@ final class BatchWriter
      */
     public function add(Job $part): int
     {
-        $this->unsent[] = $part->asPart($this->handle, $this->parts);
-        $this->unsentBytes += strlen($part->payload);
-        if (count($this->unsent) >= self::UNSENT_PARTS_MAX || $this->unsentBytes >= self::UNSENT_BYTES_MAX) {
-            $this->flush();
-        }
-        return $this->parts++;
+        return $this->keepingFailure(function () use ($part): int {
+            $this->unsent[] = $part->asPart($this->handle, $this->parts);
+            $this->unsentBytes += strlen($part->payload);
+            if (count($this->unsent) >= self::UNSENT_PARTS_MAX || $this->unsentBytes >= self::UNSENT_BYTES_MAX) {
+                $this->flush();
+            }
+            return $this->parts++;
+        });
     }
 
     /**
@@ -58,9 +60,7 @@ final class BatchWriter
      */
     public function addBatch(Job $finalJob): self
     {
-        $inner = new self($this->send, $finalJob->asPart($this->handle, $this->parts));
-        $this->parts++;
-        return $inner;
+        return $this->keepingFailure(fn () => new self($this->send, $finalJob->asPart($this->handle, $this->parts++)));
     }
 
     /**
@@ -70,16 +70,26 @@ final class BatchWriter
      */
     public function finish(): void
     {
-        $this->flush();
+        $this->keepingFailure($this->flush(...));
         $this->save([['batch' => $this->handle, 'parts' => $this->parts]]);
     }
 
     private function flush(): void
     {
         [$parts, $this->unsent, $this->unsentBytes] = [$this->unsent, [], 0];
+        $this->save($parts);
+    }
+
+    /**
+     * @template T
+     * @param \Closure(): T $step
+     * @return T
+     */
+    private function keepingFailure(\Closure $step): mixed
+    {
         try {
-            $this->failure ? throw $this->failure : $this->save($parts);
-        } catch (Failure $failure) {
+            return $this->failure ? throw $this->failure : $step();
+        } catch (\Throwable $failure) {
             throw $this->failure = $failure;
         }
     }

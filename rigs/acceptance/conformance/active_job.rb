@@ -7,7 +7,8 @@ require 'active_job/queue_adapters/tidewater_adapter'
 
 SCENARIO, SERVERS, QUEUE = ARGV
 ActiveJob::Base.logger = Logger.new(nil)
-ActiveJob::Base.queue_adapter = ActiveJob::QueueAdapters::TidewaterAdapter.new(Tidewater::Client.new(SERVERS))
+CLIENT = Tidewater::Client.new(SERVERS)
+ActiveJob::Base.queue_adapter = ActiveJob::QueueAdapters::TidewaterAdapter.new(CLIENT)
 
 # Does what its first argument says.
 class SampleJob < ActiveJob::Base
@@ -51,7 +52,26 @@ class InnerJob < ActiveJob::Base
   def perform = raise(RangeError)
 end
 
+def payload_of(...) = JSON.generate(SampleJob.new(...).serialize)
+
 case SCENARIO
+when 'own-id' then SampleJob.new('move').tap { |job| job.job_id = 'own' }.enqueue
+when 'tenant' then CLIENT.enqueue('SampleJob', payload_of('move'), queue: QUEUE, tenant: 'ann')
+when 'part'
+  CLIENT.batch('SampleJob', payload_of('final'), queue: QUEUE) do |batch|
+    batch.add('SampleJob', payload_of('flaky', failures: 2), queue: QUEUE)
+  end
+when 'ordered'
+  [payload_of('flaky', failures: 2), payload_of('next')].each do |payload|
+    CLIENT.enqueue('SampleJob', payload, queue: QUEUE, order_key: 'k')
+  end
+when 'reloads'
+  # As under `rails runner`, where a job's thread reloads the code once a file has changed.
+  ActiveSupport::Dependencies.interlock.start_running
+  ActiveJob::Callbacks.singleton_class.set_callback(:execute, :before) do
+    ActiveSupport::Dependencies.interlock.unloading { nil }
+  end
+  SampleJob.perform_later('reloaded')
 when 'recovers' then SampleJob.perform_later('flaky', failures: 2)
 when 'gives-up' then SampleJob.perform_later('flaky', failures: 100)
 when 'resume' then SampleJob.perform_later('resume', failures: 3)

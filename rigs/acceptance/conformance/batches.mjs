@@ -16,12 +16,16 @@ async function produce() {
   const broken = await client.batch({ type: 'final', id: 'broken', queue });
   await broken.add({ type: '*', queue });
   await broken.finish().catch((error) => console.log('refused', error.code));
+  const holed = await client.batch({ type: 'final', id: 'holed', queue });
+  await holed.addBatch({ type: '*', queue }).catch(() => {});
+  await holed.finish().catch((error) => console.log('refused', error.code));
   await client.close();
 }
 
 function step(job) {
   console.log('step', job.text, job.attempt);
   if (job.text.length < 3) job.thenEnqueue({ type: 'step', queue, payload: `${job.text}+` });
+  if (job.text === 'large') job.thenEnqueue({ type: 'next', queue, payload: 'x'.repeat(10_000), delayMs: -1000 });
   if (job.text === 'bad') job.thenEnqueue({ type: '*', queue });
 }
 

@@ -28,3 +28,13 @@ try {
 } catch (NotDone $error) {
     echo "refused $error->reason\n";
 }
+$holed = $client->batch(new Job('final', id: 'holed', queue: $queue));
+try {
+    $holed->addBatch(new Job('*', queue: $queue));
+} catch (NotDone) {
+    try {
+        $holed->finish();
+    } catch (NotDone $error) {
+        echo "refused $error->reason\n";
+    }
+}

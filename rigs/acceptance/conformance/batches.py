@@ -1,5 +1,6 @@
 """The Python client's part in ConformanceBatchesTest, which describes the commands."""
 
+import contextlib
 import os
 import sys
 
@@ -25,12 +26,19 @@ def produce(client):
             broken.add("*", queue=queue)
     except NotDone as error:
         say("refused", error.code)
+    try:
+        with client.batch("final", id="holed", queue=queue) as holed, contextlib.suppress(NotDone):
+            holed.add_batch("*", queue=queue)
+    except NotDone as error:
+        say("refused", error.code)
 
 
 def step(job):
     say("step", job.text, job.attempt)
     if len(job.text) < 3:
         job.then_enqueue("step", job.text + "+", queue=queue)
+    if job.text == "large":
+        job.then_enqueue("next", "x" * 10_000, queue=queue, delay=-1)
     if job.text == "bad":
         job.then_enqueue("*", queue=queue)
 

@@ -20,10 +20,20 @@ when 'produce'
   rescue Tidewater::NotDone => e
     say 'refused', e.code
   end
+  begin
+    client.batch('final', id: 'holed', queue:) do |holed|
+      holed.add_batch('*', queue:)
+    rescue Tidewater::NotDone
+      nil
+    end
+  rescue Tidewater::NotDone => e
+    say 'refused', e.code
+  end
 when 'work'
   step = lambda do |job|
     say 'step', job.payload, job.attempt
     job.then_enqueue('step', "#{job.payload}+", queue:) if job.payload.size < 3
+    job.then_enqueue('next', 'x' * 10_000, queue:, delay: -1) if job.payload == 'large'
     job.then_enqueue('*', queue:) if job.payload == 'bad'
   end
   part = ->(job) { say 'part', job.part, job.payload }

@@ -31,7 +31,11 @@ final class Connection
     {
         $context = stream_context_create([
             'socket' => ['tcp_nodelay' => true],
-            'ssl' => $caFile === null ? [] : ['cafile' => $caFile],
+            'ssl' => [
+                // PHP would look for an IPv6 address with its brackets in the certificate.
+                'peer_name' => trim((string) parse_url($url, PHP_URL_HOST), '[]'),
+                ...($caFile === null ? [] : ['cafile' => $caFile]),
+            ],
         ]);
         // Only the first of its warnings says why a certificate was refused.
         $warning = null;

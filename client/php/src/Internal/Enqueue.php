@@ -26,7 +26,7 @@ final class Enqueue
 
     private const JSON_FLAGS = JSON_THROW_ON_ERROR | JSON_UNESCAPED_SLASHES | JSON_UNESCAPED_UNICODE;
 
-    /** @var array<int, string> the JSON of each job that has no result yet, by its place in the call */
+    /** @var array<int, string> the JSON of each job that has no result yet, by its serial */
     private array $open = [];
 
     /** @var array<int, Receipt|NotDone|Unknown> */
@@ -39,20 +39,35 @@ final class Enqueue
      */
     private array $doubtedAt = [];
 
+    /** @var array<int, array<string, mixed>> by serial */
+    private readonly array $jobs;
+
     private readonly float $deadline;
+
+    /** Of the call's own jobs. Lower ones are those of earlier calls, which must apply first. */
     private readonly int $firstSerial;
+
     private string $trouble = '';
 
     /** @param list<array<string, mixed>> $jobs as the HTTP API takes them */
     public function __construct(
         private readonly Nodes $nodes,
         private readonly Fence $fence,
-        private readonly array $jobs,
+        array $jobs,
         float $timeout,
     ) {
         $this->deadline = Clock::now() + $timeout;
         $this->firstSerial = $fence->reserve(count($jobs));
-        foreach ($jobs as $i => $job) {
+        $bySerial = [];
+        $earlier = $fence->givenUp()?->takeThoseBefore($jobs, microtime(true) - self::RESEND_SECONDS_MAX) ?? [];
+        foreach ($earlier as $i => ['job' => $job, 'doubtedAt' => $doubtedAt]) {
+            [$bySerial[$i], $this->doubtedAt[$i]] = [$job, $doubtedAt];
+        }
+        foreach ($jobs as $place => $job) {
+            $bySerial[$this->firstSerial + $place] = $job;
+        }
+        $this->jobs = $bySerial;
+        foreach ($this->jobs as $i => $job) {
             try {
                 $this->open[$i] = json_encode($job, self::JSON_FLAGS);
             } catch (\JsonException $error) {
@@ -66,7 +81,7 @@ final class Enqueue
     {
         $jobsMax = self::BATCH_JOBS_MAX;
         $failures = 0;
-        while ($this->open && !$this->isLate()) {
+        while ($this->hasJobsToSend()) {
             $batch = $this->nextBatch($jobsMax);
             if (!$this->try($batch)) {
                 $jobsMax = intdiv(count($batch), 2);
@@ -80,17 +95,28 @@ final class Enqueue
             }
         }
         foreach (array_keys($this->open) as $i) {
+            if (isset($this->doubtedAt[$i])) {
+                $this->fence->givenUp()?->add($i, $this->jobs[$i], $this->doubtedAt[$i]);
+            }
             $reason = isset($this->doubtedAt[$i]) ? 'unavailable' : 'unreachable';
             $this->refuse($i, $reason, "no try had a definite answer in time$this->trouble");
         }
         ksort($this->results);
-        return $this->results;
+        return array_values($this->results);
     }
 
-    private function isLate(): bool
+    /** An earlier call's job that is too old to resend is dropped, and one of this call's ends it. */
+    private function hasJobsToSend(): bool
     {
-        return Clock::now() >= $this->deadline
-            || ($this->doubtedAt && microtime(true) - min($this->doubtedAt) >= self::RESEND_SECONDS_MAX);
+        foreach ($this->doubtedAt as $i => $sentAt) {
+            if (microtime(true) - $sentAt >= self::RESEND_SECONDS_MAX) {
+                if ($i >= $this->firstSerial) {
+                    return false;
+                }
+                unset($this->open[$i], $this->doubtedAt[$i]);
+            }
+        }
+        return $this->open && Clock::now() < $this->deadline;
     }
 
     /** The first few tries find a live node quickly, and later ones spare a cluster that is down. */
@@ -121,15 +147,12 @@ final class Enqueue
      */
     private function try(array $batch): bool
     {
-        $places = array_keys($batch);
+        $serials = array_keys($batch);
         $sentAt = microtime(true);
         try {
             $results = $this->nodes->enqueue(
                 array_values($batch),
-                $this->fence->headersFor(
-                    array_map(fn (int $i): int => $this->firstSerial + $i, $places),
-                    count(array_intersect_key($batch, $this->doubtedAt)),
-                ),
+                $this->fence->headersFor($serials, count(array_intersect_key($batch, $this->doubtedAt))),
                 $this->deadline,
                 fn (Response $response) => $this->fence->learn($response->headers['tidewater-time'] ?? ''),
             );
@@ -140,7 +163,7 @@ final class Enqueue
             }
             $verdicts = array_fill(0, count($batch), $failure);
         }
-        foreach ($places as $n => $i) {
+        foreach ($serials as $n => $i) {
             $this->conclude($i, $verdicts[$n], $sentAt);
         }
         return true;
@@ -183,7 +206,9 @@ final class Enqueue
 
     private function settle(int $i, Receipt|NotDone|Unknown $result): void
     {
-        $this->results[$i] = $result;
+        if ($i >= $this->firstSerial) {
+            $this->results[$i] = $result;
+        }
         unset($this->open[$i], $this->doubtedAt[$i]);
     }
 }

@@ -12,6 +12,7 @@ namespace Tidewater\Internal;
 final class Fence
 {
     private string $sender;
+    private GivenUp $givenUp;
     private int|false|null $process = null;
     private int $used = 0;
     private bool $inDoubt = false;
@@ -29,9 +30,16 @@ final class Fence
         if ($this->process !== getmypid()) {
             $this->process = getmypid();
             $this->sender = bin2hex(random_bytes(8));
+            $this->givenUp = new GivenUp();
         }
         $this->used += $count;
         return $this->used - $count + 1;
+    }
+
+    /** Those under the serials of `reserve`. Null if the sender's floor keeps their copies out. */
+    public function givenUp(): ?GivenUp
+    {
+        return $this->isLongLived ? null : $this->givenUp;
     }
 
     /**

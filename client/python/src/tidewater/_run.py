@@ -36,6 +36,9 @@ EXTENSION_MS_MAX = 12 * 3_600_000
 
 RESULT_BYTES_MAX = 64 << 10
 
+# For follow-ups that a proxy will not pass on. The job waits uncharged, as it does for those that have no room.
+NO_ROOM = {"action": "release", "retry_in_ms": 10_000}
+
 
 @dataclass(frozen=True)
 class Progress:
@@ -252,7 +255,7 @@ class Run:
             self._freshness.checked(asked_at)
             passed.set_result(holds.result() and not self._freshness.has_expired())
 
-        self._renew().add_done_callback(answered)
+        self._renew(is_check=True).add_done_callback(answered)
         return passed
 
     def tell_of_start(self) -> threading.Event:
@@ -262,10 +265,10 @@ class Run:
         self._renew(written)
         return written
 
-    def _renew(self, written: threading.Event | None = None) -> Future[bool]:
+    def _renew(self, written: threading.Event | None = None, is_check: bool = False) -> Future[bool]:
         self._renewing = True
         holds: Future[bool] = Future()
-        precedes = {"precedes_start": True} if self.owes_start and self._has_deadline else {}
+        precedes = {"precedes_start": True} if is_check or (self.owes_start and self._has_deadline) else {}
         self._outcomes.send(
             {"lease": self._lease, "action": "extend", "lease_ms": self._extension_ms, **precedes},
             self._extension_ms,
@@ -304,6 +307,9 @@ class Run:
                 self._ended(self)
 
     def _reported_last(self, result: Json | TidewaterError) -> None:
+        if isinstance(result, TidewaterError) and result.code == "too_large" and "enqueue" in self.job._completion:
+            with contextlib.suppress(NotDone):
+                self._outcomes.send({"lease": self._lease, **NO_ROOM}, self._extension_ms, self._warn_if_unconfirmed)
         self._ended(self)
         self._reported(result)
 

@@ -24,15 +24,16 @@ module Tidewater
 
     # Sends the next part, and gives its number. It raises if an earlier one was not saved.
     def add(type, payload = '', **options)
-      await_all_but(UNANSWERED_MAX)
-      @unanswered << @client.submit(type, payload, **options, batch: handle, part: @parts)
-      (@parts += 1) - 1
+      keeping_failure do
+        await_all_but(UNANSWERED_MAX)
+        @unanswered << @client.submit(type, payload, **options, batch: handle, part: @parts)
+        (@parts += 1) - 1
+      end
     end
 
     # Adds a part that is the final job of a batch of its own. It takes a block as {Client#batch} does.
     def add_batch(type, payload = '', **options)
-      inner = @client.batch(type, payload, **options, batch: handle, part: @parts)
-      @parts += 1
+      inner = keeping_failure { @client.batch(type, payload, **options, batch: handle, part: (@parts += 1) - 1) }
       return inner unless block_given?
 
       yield inner
@@ -41,16 +42,26 @@ module Tidewater
 
     # Waits until every part is saved, and gives the batch its count. Without this an open batch only times out.
     def finish
-      await_all_but(0)
+      keeping_failure { await_all_but(0) }
       @submit_form.call({ batch: handle, parts: @parts }).receipt
       self
     end
 
     private
 
-    # One that has failed stays, so that no later call can pass over it.
+    # The first failure stays, so that no later call can pass over a part that may be missing.
+    def keeping_failure
+      raise @failure if @failure
+
+      # `Timeout` may leave the block by `throw`, which nothing can rescue.
+      @failure = Unknown.new('unavailable', 'an earlier call of this writer was interrupted')
+      yield.tap { @failure = nil }
+    rescue StandardError => e
+      raise @failure = e
+    end
+
     def await_all_but(count)
-      @unanswered.shift while @unanswered.size > count && @unanswered.first.receipt
+      @unanswered.shift.receipt while @unanswered.size > count
     end
   end
 end

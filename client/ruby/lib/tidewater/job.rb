@@ -6,6 +6,8 @@ module Tidewater
     RESULT_BYTES_MAX = 64 << 10
 
     attr_reader :id, :queue, :type, :headers, :attempt, :tenant, :priority, :order_key, :sequence, :result
+    # It tells apart the jobs that have had one ID.
+    attr_reader :key
     # A UTF-8 string, or a binary one if its bytes are not UTF-8.
     attr_reader :payload
     # Of a part: its batch's handle, and its number.
@@ -16,8 +18,8 @@ module Tidewater
     attr_accessor :failure
 
     def initialize(delivery, cancellation, follow_ups)
-      @id, @queue, @type, @attempt, @tenant, @order_key, @sequence =
-        delivery.values_at('id', 'queue', 'type', 'attempt', 'tenant', 'order_key', 'sequence')
+      @id, @key, @queue, @type, @attempt, @tenant, @order_key, @sequence =
+        delivery.values_at('id', 'key', 'queue', 'type', 'attempt', 'tenant', 'order_key', 'sequence')
       @payload = delivery['payload'] || delivery.fetch('payload_base64').unpack1('m0')
       @headers = delivery['headers'] || {}
       @priority = (delivery['priority'] || 'normal').to_sym

@@ -40,8 +40,10 @@ module Tidewater
       http = connection((deadline - Clock.now).clamp(TICK, CONNECT_TIMEOUT))
       # Net::HTTP cannot go on with a request after a timeout, so this thread watches while another waits.
       exchange = Thread.new do
-        Thread.current.report_on_exception = false
         exchange(http, request, REPLY_TIMEOUT)
+      rescue StandardError => e
+        # Under `Thread.abort_on_exception`, an error that ended this thread would end the process.
+        e
       end
       await(exchange, [deadline, Clock.now + REPLY_TIMEOUT].min, probe_every, &waiting)
     rescue StandardError => e
@@ -80,7 +82,7 @@ module Tidewater
 
         heard_at = Clock.now
       end
-      exchange.value
+      exchange.value.tap { |result| raise result if result.is_a?(StandardError) }
     end
 
     def ask(request)

@@ -5,6 +5,8 @@ module Tidewater
   class Run
     # A policy may grant more at first than an extension can.
     EXTENSION_MS_MAX = 12 * 3_600_000
+    # For follow-ups that a proxy will not pass on. The job waits uncharged, as it does for those that have no room.
+    NO_ROOM = { action: 'release', retry_in_ms: 10_000 }.freeze
 
     attr_reader :job
     # A job that waits for a bulk call may do so for longer than its lease.
@@ -55,8 +57,9 @@ module Tidewater
     # Asks the cluster whether the job may still start, and yields the answer.
     def check(tells_of_start:)
       asked_at = Clock.now
+      precedes_start = !(@owes_start && tells_of_start)
       @owes_start &&= !tells_of_start
-      renew do |holds|
+      renew(precedes_start:) do |holds|
         @freshness.checked(asked_at)
         yield holds && !@freshness.expired?
       end
@@ -115,8 +118,7 @@ module Tidewater
       { action: 'complete', result_base64: job.result && [job.result].pack('m0'), **follow_ups }.compact
     end
 
-    def renew
-      precedes_start = @owes_start && @delivery.key?('start_within_ms')
+    def renew(precedes_start: @owes_start && @delivery.key?('start_within_ms'))
       asked_at = Clock.now
       @renew_at = asked_at + renew_every
       report({ action: 'extend', lease_ms: @extension_ms, precedes_start: precedes_start || nil }.compact) do |status|
@@ -134,7 +136,9 @@ module Tidewater
 
         @outcome = yield
       end
-      report(@outcome) { @answered.close }
+      report(@outcome) do |_, error|
+        @outcome[:enqueue] && error&.code == 'too_large' ? report(NO_ROOM) { @answered.close } : @answered.close
+      end
       true
     end
 
@@ -142,7 +146,7 @@ module Tidewater
       @outcomes.report({ lease: @delivery['lease'], **outcome }) do |result|
         failed = result.is_a?(Error)
         @on_warning.call("an outcome of job #{job.id.inspect} was not confirmed: #{result}") if failed && !over?
-        yield failed ? nil : result['status']
+        failed ? yield(nil, result) : yield(result['status'], nil)
       end
     end
   end

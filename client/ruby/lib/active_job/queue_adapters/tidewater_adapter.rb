@@ -1,6 +1,7 @@
 # frozen_string_literal: true
 
 require 'active_job'
+require 'active_support/dependencies'
 require 'digest'
 require_relative '../../tidewater'
 
@@ -8,52 +9,52 @@ module ActiveJob
   module QueueAdapters
     # Keeps Active Job's jobs in Tidewater, and runs them. A job's class is its type.
     class TidewaterAdapter < (const_defined?(:AbstractAdapter) ? AbstractAdapter : Object)
-      # This event alone tells an error whose `retry_on` attempts are used up from one that nothing handles.
-      ActiveSupport::Notifications.subscribe('retry_stopped.active_job') do |*, payload|
-        Thread.current[:tidewater_retry_stopped] = payload
-      end
+      require_relative 'tidewater_adapter/execution'
 
       def initialize(client)
         super()
         @client = client
+        # By the very string that a running job has as its `provider_job_id`, as others may have an equal one.
+        @executions = ObjectSpace::WeakMap.new
       end
 
       def enqueue(job) = enqueue_at(job, nil)
 
       def enqueue_at(job, timestamp)
-        receipt = @client.enqueue(job.class.name, JSON.generate(job.serialize),
-                                  id: id_of(job), queue: job.queue_name, due_at: timestamp, priority: priority_of(job))
-        job.provider_job_id = receipt.id
+        execution = job.provider_job_id && @executions[job.provider_job_id]
+        payload = JSON.generate(job.serialize)
+        job.provider_job_id =
+          execution ? execution.save_retry(payload, timestamp, priority_of(job)) : save(job, payload, timestamp)
       end
 
       # Runs the jobs of these queues until SIGTERM or SIGINT. Each queue gets a worker with these options.
       def work(*queues, **options)
         queues = [Base.new.queue_name] if queues.empty?
         workers = queues.map { |queue| @client.work(queue:, **options) { |job| perform(job) } }
-        Tidewater::Worker.run_until_signalled(workers)
+        letting_code_reload { Tidewater::Worker.run_until_signalled(workers) }
         nil
       end
 
       private
 
-      def perform(job)
-        data = JSON.parse(job.payload)
-        Base.execute(data.merge('provider_job_id' => job.id))
-      rescue Exception => e # rubocop:disable Lint/RescueException -- `retry_on` may name any class.
-        raise unless gave_up?(data, e)
-
-        raise Tidewater::JobFailure.permanent(["#{e.class}: #{e.message}", *e.backtrace].map(&:b).join("\n"))
+      def save(job, payload, due_at)
+        @client.enqueue(job.class.name, payload,
+                        id: id_of(job), queue: job.queue_name, due_at:, priority: priority_of(job)).id
       end
 
-      # The event may be that of another job, which this one ran with `perform_now`.
-      def gave_up?(data, error)
-        event = Thread.current[:tidewater_retry_stopped]
-        event && error.equal?(event[:error]) && event[:job].job_id == data['job_id']
+      def perform(job) = (@executions[job.id] = Execution.new(@client, job)).perform
+
+      # `rails runner` holds a share of the lock for which a job's thread waits when it reloads the code.
+      def letting_code_reload
+        interlock = ActiveSupport::Dependencies.interlock
+        shares = interlock.raw_state { |threads| threads.dig(Thread.current, :sharing) } || 0
+        shares.times { interlock.done_running }
+        yield
+      ensure
+        shares&.times { interlock.start_running }
       end
 
-      # A retry is enqueued while its job still runs, so under that job's ID it would be dropped as a duplicate.
-      # Its ID derives from that one, so that a job which runs again after a crash does not add a second retry.
-      # The count of executions is not enough, as a job that resumes itself may leave it as it is.
+      # A job that has been enqueued before would be dropped as a duplicate under the same ID.
       def id_of(job)
         return job.job_id unless job.provider_job_id
 

@@ -54,6 +54,10 @@ func produce(client *tidewater.Client, count int) {
 	support.Must(0, broken.Add(ctx, tidewater.NewJob{Type: "*", Queue: queue}))
 	_, refusal := support.Failure(broken.Finish(ctx))
 	fmt.Println("refused", refusal.Code)
+	holed := support.Must(client.Batch(ctx, tidewater.NewJob{Type: "final", ID: "holed", Queue: queue}))
+	_, _ = holed.AddBatch(ctx, tidewater.NewJob{Type: "*", Queue: queue})
+	_, refusal = support.Failure(holed.Finish(ctx))
+	fmt.Println("refused", refusal.Code)
 }
 
 func part(_ context.Context, job *tidewater.Job) error {
@@ -71,6 +75,8 @@ func step(_ context.Context, job *tidewater.Job) error {
 	fmt.Println("step", text, job.Attempt)
 	if len(text) < 3 {
 		job.ThenEnqueue(tidewater.NewJob{Type: "step", Queue: queue, Payload: []byte(text + "+")})
+	} else if text == "large" {
+		job.ThenEnqueue(tidewater.NewJob{Type: "next", Queue: queue, Payload: make([]byte, 10_000), Delay: -time.Second})
 	} else if text == "bad" {
 		job.ThenEnqueue(tidewater.NewJob{Type: "*", Queue: queue})
 	}

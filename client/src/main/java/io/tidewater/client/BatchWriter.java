@@ -5,6 +5,8 @@ import io.tidewater.protocol.batch.Awaits;
 import io.tidewater.protocol.batch.BatchHandle;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a batch's parts, and numbers them. Code that runs again, and adds the same parts in the same
@@ -21,6 +23,9 @@ public final class BatchWriter {
   private final BatchHandle batch;
   private final ArrayDeque<CompletableFuture<Receipt>> unanswered = new ArrayDeque<>();
   private int parts;
+
+  /** It stays, so that no later call can pass over a part that may be missing. */
+  private @Nullable RuntimeException failure;
 
   BatchWriter(Tidewater client, Engine engine, Receipt finalJob) {
     if (finalJob.batch() == null) {
@@ -53,15 +58,13 @@ public final class BatchWriter {
   /** Sends the next part, and returns its number. It throws if an earlier one was not saved. */
   public int add(JobRequest part) {
     awaitAllBut(UNANSWERED_MAX);
-    unanswered.add(client.enqueueAsync(part.partOf(batch, handle, parts)));
+    unanswered.add(keepingFailure(() -> client.enqueueAsync(part.partOf(batch, handle, parts))));
     return parts++;
   }
 
   /** Adds a part that is the final job of a batch of its own. Waits until that is saved. */
   public BatchWriter addBatch(JobRequest finalJobOfPart) {
-    BatchWriter inner = client.batch(finalJobOfPart.partOf(batch, handle, parts));
-    parts++;
-    return inner;
+    return keepingFailure(() -> client.batch(finalJobOfPart.partOf(batch, handle, parts++)));
   }
 
   /**
@@ -81,12 +84,26 @@ public final class BatchWriter {
     }
   }
 
-  /** One that has failed stays, so that no later call can pass over it. */
   private void awaitAllBut(int count) {
+    throwAnyFailure();
     while (unanswered.size() > count) {
-      CompletableFuture<Receipt> oldest = unanswered.element();
-      engine.await(oldest::copy).orThrow();
-      unanswered.remove();
+      keepingFailure(() -> engine.await(unanswered.remove()::copy).orThrow());
+    }
+  }
+
+  private <T> T keepingFailure(Supplier<T> step) {
+    throwAnyFailure();
+    try {
+      return step.get();
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  private void throwAnyFailure() {
+    if (failure != null) {
+      throw failure;
     }
   }
 }

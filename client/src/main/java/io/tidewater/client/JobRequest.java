@@ -80,9 +80,10 @@ public final class JobRequest {
     return with(job.id(), queue, job.delayMillis(), job.dueAtMillis(), job.headers());
   }
 
-  /** The job falls due this long after it reaches the cluster. */
+  /** The job falls due this long after it reaches the cluster, or at once if that is negative. */
   public JobRequest delay(Duration delay) {
-    return with(job.id(), job.queue(), delay.toMillis(), job.dueAtMillis(), job.headers());
+    return with(
+        job.id(), job.queue(), Math.max(0, delay.toMillis()), job.dueAtMillis(), job.headers());
   }
 
   /** The job falls due at this time on the cluster's clocks. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.protocol.OrderedId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,12 @@ class JobRequestTest {
       client.enqueueAsync(JobRequest.of("t", "").orderKey("a").id("own")).cancel(false);
     }
     assertThat(ids).containsExactly(OrderedId.whole("other", "own"));
+  }
+
+  @Test
+  void aDelayThatHasPassedIsNone() {
+    assertThat(JobRequest.of("t", "").delay(Duration.ofSeconds(-1)).toNewJob().delayMillis())
+        .isZero();
   }
 
   @Test

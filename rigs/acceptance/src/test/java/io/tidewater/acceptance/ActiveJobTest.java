@@ -26,6 +26,35 @@ class ActiveJobTest extends Conformance {
   }
 
   @Test
+  void norForThatOfAnEarlierJobWithItsId() throws Exception {
+    runsOf("own-id");
+    runsOf("own-id");
+    assertThat(unfinishedIn(queue + "-other")).isEqualTo(2);
+  }
+
+  @Test
+  void aFinalJobWaitsForAPartsRetries() throws Exception {
+    assertThat(runsOf("part")).containsExactly("flaky 1", "flaky 2", "flaky 3", "final 1");
+  }
+
+  @Test
+  void soDoesTheNextJobOfAnOrderKey() throws Exception {
+    assertThat(runsOf("ordered")).containsExactly("flaky 1", "flaky 2", "flaky 3", "next 1");
+  }
+
+  @Test
+  void aRetryKeepsItsTenant() throws Exception {
+    runsOf("tenant");
+    assertThat(api.get("/v1/waiting?queue=" + queue + "-other").ok().findValuesAsString("tenant"))
+        .containsExactly("ann");
+  }
+
+  @Test
+  void aWorkerInsideTheExecutorLetsItsJobsReloadTheCode() throws Exception {
+    assertThat(runsOf("reloads")).containsExactly("reloaded 1");
+  }
+
+  @Test
   void aJobThatUsesUpItsAttemptsIsADeadLetterAtOnce() throws Exception {
     assertThat(runsOf("gives-up")).containsExactly("flaky 1", "flaky 2", "flaky 3");
     assertThat(deadLetters().findValuesAsString("error"))

@@ -3,22 +3,28 @@ package io.tidewater.acceptance;
 import static io.tidewater.acceptance.Client.Trait.HTTP;
 import static io.tidewater.acceptance.Client.Trait.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cli.LocalCluster;
+import io.tidewater.client.BatchWriter;
+import io.tidewater.client.JobRequest;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.TidewaterException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 
 /**
  * Batches and chains in every HTTP client. The program {@code batches} takes {@code COMMAND SERVER
  * QUEUE COUNT WAIT_MS LEASE_MS}. With {@code produce} it enqueues a bounded edit, a batch of COUNT
- * parts and an inner batch, and a batch whose part is invalid. With {@code work} it runs those, and
- * chains. {@code bulk} is for {@link ConformanceBulkTest}.
+ * parts and an inner batch, and two batches with an invalid part. With {@code work} it runs those,
+ * and chains. {@code bulk} is for {@link ConformanceBulkTest}.
  */
 @ExtendWith(SharedCluster.class)
 class ConformanceBatchesTest extends Conformance {
@@ -40,7 +46,7 @@ class ConformanceBatchesTest extends Conformance {
       for (String server : List.of(proxy.address(), node)) {
         try (Program producer = run(client, "produce", server)) {
           assertThat(producer.awaitExit()).as(producer::text).isZero();
-          assertThat(producer.said("refused")).containsExactly("invalid");
+          assertThat(producer.said("refused")).containsExactly("invalid", "invalid");
         }
       }
     }
@@ -56,6 +62,7 @@ class ConformanceBatchesTest extends Conformance {
       assertThat(worker.text().strip()).endsWith("final 1201 1201");
     }
     assertThat(job(queue, "broken").get("state").asString()).isEqualTo("awaiting");
+    assertThat(job(queue, "holed").get("state").asString()).isEqualTo("awaiting");
   }
 
   @ParameterizedTest
@@ -92,6 +99,36 @@ class ConformanceBatchesTest extends Conformance {
           () -> assertThat(job(queue, "a").get("state").asString()).isEqualTo("delayed"));
       assertThat(job(queue, "a").get("attempts").asInt()).isZero();
       assertThat(worker.said("step")).containsOnly("a 1");
+    }
+  }
+
+  @ParameterizedTest
+  @ClientsWith({HTTP, WORKER})
+  void soDoesOneWhoseFollowUpAProxyWillNotPassOn(Client client) throws Exception {
+    String step = "{'jobs':[{'id':'a','queue':%s,'type':'step','payload':'large'}]}";
+    api.post("/v1/jobs", step, queue).ok();
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post ->
+          post.body().length() > 5_000 ? new FaultyProxy.Reply(413, "<html>") : post.deliver());
+      try (Program worker = run(client, "work", proxy.address())) {
+        Api.eventually(
+            () -> assertThat(job(queue, "a").get("state").asString()).isEqualTo("delayed"));
+        assertThat(job(queue, "a").get("attempts").asInt()).isZero();
+        proxy.always(FaultyProxy.Post::deliver);
+        Api.eventually(
+            () -> assertThat(api.get("/v1/jobs/a?queue=" + queue).status()).isEqualTo(404));
+        assertThat(worker.said("step")).containsOnly("large 1");
+      }
+    }
+  }
+
+  @Test
+  void aJavaWriterFailsAfterAnInnerBatchHas() {
+    try (Tidewater client = Tidewater.builder(String.join(",", cluster.addresses())).build()) {
+      BatchWriter holed = client.batch(JobRequest.of("final", "").queue(queue));
+      assertThatThrownBy(() -> holed.addBatch(JobRequest.of("*", "").queue(queue)))
+          .isInstanceOf(TidewaterException.class);
+      assertThatThrownBy(holed::finish).isInstanceOf(TidewaterException.class);
     }
   }
 

@@ -60,6 +60,53 @@ class ConformanceBulkTest extends Conformance {
     }
   }
 
+  @Test
+  void aBulkCallLeavesOutAPayloadThatWasReplacedInItsWait() throws Exception {
+    String edit =
+        "{'jobs':[{'id':'doc','queue':%s,'type':'t','if_running':'run_again','delay_ms':%s}]}";
+    Map<Client, Program> workers = new EnumMap<>(Client.class);
+    try {
+      for (Client client : Client.with(WORKER)) {
+        String own = queue + client;
+        api.post("/v1/jobs", edit, own, 0).ok();
+        workers.put(client, startBulk(client, own, 8_000, 600_000));
+        awaitState(own, "doc", "leased");
+        api.post("/v1/jobs", edit, own, 3_600_000).ok();
+      }
+      for (Client client : workers.keySet()) {
+        awaitState(queue + client, "doc", "delayed");
+      }
+      workers.forEach(
+          (client, worker) -> assertThat(worker.said("start")).as(client.name()).isEmpty());
+    } finally {
+      workers.values().forEach(Program::close);
+    }
+  }
+
+  @Test
+  void aJobWhoseWorkerDiesInItsWaitIsNotChargedAndCanStillExpire() throws Exception {
+    for (Client client : Client.with(WORKER)) {
+      String own = queue + client;
+      api.call("PUT", "/v1/policies/" + own + "/t", "{'retry_ms':[],'expires_in_ms':3600000}").ok();
+      api.post("/v1/jobs", "{'jobs':[{'id':'j','queue':%s,'type':'t'}]}", own).ok();
+      try (Program worker = startBulk(client, own, 600_000, 5_000)) {
+        awaitState(own, "j", "leased");
+        worker.process().destroyForcibly().waitFor();
+      }
+      api.call("PUT", "/v1/policies/" + own + "/t", "{'expires_in_ms':1}").ok();
+    }
+    for (Client client : Client.with(WORKER)) {
+      awaitState(queue + client, "j", "dead");
+      assertThat(job(queue + client, "j").get("error").asString())
+          .as(client.name())
+          .isEqualTo("expired");
+    }
+  }
+
+  private void awaitState(String own, String id, String state) throws InterruptedException {
+    Api.eventually(() -> assertThat(job(own, id).get("state").asString()).as(own).isEqualTo(state));
+  }
+
   @ParameterizedTest
   @ClientsWith(WORKER)
   void bulkCallsRunEachJobOfABacklogOnceAndKeepToTheirMax(Client client) throws Exception {

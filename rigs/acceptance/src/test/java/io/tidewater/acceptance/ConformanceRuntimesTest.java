@@ -103,8 +103,13 @@ class ConformanceRuntimesTest extends Conformance {
     try (Program worker = start(Client.NODE, "work", queue, 32, 5_000, 0)) {
       Api.eventually(() -> assertThat(worker.said("start").size()).isGreaterThan(24));
       String poll = "{'queue':%s,'max':32,'wait_ms':0}";
-      assertThat(api.post("/v1/leases", poll, queue).ok().findValuesAsString("attempt"))
-          .doesNotContain("2");
+      List<String> started =
+          worker.said("start").stream().map(line -> line.split(" ", 2)[0]).toList();
+      var offered = api.post("/v1/leases", poll, queue).ok();
+      assertThat(offered.findValuesAsString("attempt")).doesNotContain("2");
+      // A first loss costs no attempt, so it shows as a job that is offered or started again.
+      assertThat(offered.findValuesAsString("id")).noneMatch(started::contains);
+      assertThat(started).doesNotHaveDuplicates();
       assertThat(unfinishedIn(queue)).as("those that have ended are reported").isLessThan(16);
     }
   }

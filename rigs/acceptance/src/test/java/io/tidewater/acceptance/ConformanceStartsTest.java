@@ -55,7 +55,7 @@ class ConformanceStartsTest extends Conformance {
     String queue = UUID.randomUUID().toString();
     String job = "{'jobs':[{'id':%s,'queue':%s,'type':'t','payload':%s}]}";
     api.call("PUT", "/v1/policies/" + queue + "/t", "{'expires_in_ms':3600000}").ok();
-    // A lease that is lost alone costs an attempt, which would itself keep the job from expiring.
+    // A loss that cost an attempt would itself keep the job from expiring.
     api.post("/v1/jobs", job, "company", queue, "sleep 600000").ok();
     try (Program worker = start(client, "work", queue, 8, 5_000, 0)) {
       Api.eventually(() -> assertThat(worker.said("start")).isNotEmpty());

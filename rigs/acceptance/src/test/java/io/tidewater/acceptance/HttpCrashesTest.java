@@ -13,15 +13,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HttpCrashesTest {
   @ParameterizedTest(name = "of {0}")
   @CsvSource({"1,2", "2,1"})
-  void aLoneExpiryIsChargedUnlessItsProcessWorksOnSeveralQueues(
+  void aThirdLoneExpiryIsChargedUnlessItsProcessWorksOnSeveralQueues(
       String queues, int nextAttempt, LocalCluster cluster) {
     Api api = new Api(cluster);
     String queue = UUID.randomUUID().toString();
     api.enqueue(queue, "t", 1);
-    var lost =
-        api.with("Tidewater-Queues", queues)
-            .post("/v1/leases", "{'queue':%s,'worker':%s,'lease_ms':100}", queue, queue);
-    assertThat(lost.ok().get("jobs")).hasSize(1);
+    for (int losses = 0; losses < 3; losses++) {
+      var lost =
+          api.with("Tidewater-Queues", queues)
+              .post("/v1/leases", "{'queue':%s,'worker':%s,'lease_ms':100}", queue, queue);
+      assertThat(lost.ok().findValuesAsString("attempt")).containsExactly("1");
+    }
 
     assertThat(api.lease(queue, 1).getFirst().get("attempt").asInt()).isEqualTo(nextAttempt);
   }

@@ -2,19 +2,23 @@ package io.tidewater.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.acceptance.FaultyProxy.Post;
 import io.tidewater.acceptance.FaultyProxy.Reply;
 import io.tidewater.cli.LocalCluster;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -88,6 +92,30 @@ class PhpClientTest extends Conformance {
   }
 
   @Test
+  void aCopyThatWasGivenUpDoesNotFollowALaterJobOfItsOrderKey() throws Exception {
+    List<Post> held = new CopyOnWriteArrayList<>();
+    try (var proxy = new FaultyProxy(node)) {
+      proxy.always(post -> {
+        if (post.body().contains("later")) {
+          return post.deliver();
+        }
+        held.add(post);
+        return null;
+      });
+      try (Program producer = Client.PHP.start("late", proxy.address(), queue)) {
+        assertThat(producer.awaitExit()).as(producer::text).isZero();
+      }
+      for (String payload : List.of("earlier", "later")) {
+        var job = api.lease(queue, 1).getFirst();
+        assertThat(job.get("payload").asString()).isEqualTo(payload);
+        api.report(job, "complete", "");
+      }
+      assertThat(held.getFirst().deliver().status()).isEqualTo(200);
+    }
+    assertThat(unfinishedIn(queue)).isZero();
+  }
+
+  @Test
   void aShortLivedSendersResendIsToldAgainThatItsJobWasADuplicate() {
     String job = "{'jobs':[{'id':'a','queue':%s,'type':'t'}]}";
     api.post("/v1/jobs", job, queue).ok();
@@ -117,6 +145,19 @@ class PhpClientTest extends Conformance {
         assertThat(producer.awaitExit()).as(producer::text).isZero();
       }
       assertThat(producer.said("result")).containsExactly("saved a");
+    }
+  }
+
+  @Test
+  void anIpv6AddressMatchesItsCertificate(@TempDir Path folder) throws Exception {
+    assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null);
+    Path certificate = folder.resolve("node.pem");
+    try (Program server = Client.PHP.start("ipv6", certificate)) {
+      Api.eventually(() -> assertThat(server.said("listening")).as(server::text).isNotEmpty());
+      try (Program producer =
+          Client.PHP.start("ipv6", certificate, server.said("listening").getFirst())) {
+        assertThat(producer.awaitExit()).as(producer::text).isZero();
+      }
     }
   }
 

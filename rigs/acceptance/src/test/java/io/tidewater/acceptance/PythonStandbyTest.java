@@ -76,7 +76,7 @@ class PythonStandbyTest {
     try (Program worker = startWorker()) {
       block(worker, 600);
       signal("STOP", worker.process().pid());
-      assertThat(attemptsOfferedWithin(15_000)).containsExactly("2");
+      assertThat(attemptsOfferedWithin(15_000)).containsExactly("1");
     }
   }
 
@@ -85,7 +85,7 @@ class PythonStandbyTest {
     api.call("PUT", "/v1/policies/" + queue + "/t", "{'lease_ms':4000,'max_run_ms':4000}").ok();
     try (Program worker = startWorker()) {
       block(worker, 600);
-      assertThat(attemptsOfferedWithin(15_000)).containsExactly("2");
+      assertThat(attemptsOfferedWithin(15_000)).containsExactly("1");
     }
   }
 
@@ -95,7 +95,7 @@ class PythonStandbyTest {
       block(worker, 600);
       ProcessHandle standby = standbyOf(worker);
       worker.process().destroyForcibly();
-      assertThat(attemptsOfferedWithin(15_000)).containsExactly("2");
+      assertThat(attemptsOfferedWithin(15_000)).containsExactly("1");
       // An orphan that nobody has reaped counts as alive, but has no command.
       Api.eventually(() -> assertThat(standby.info().command()).isEmpty());
     }
@@ -105,7 +105,7 @@ class PythonStandbyTest {
   void aWorkerThatBecomesAnotherProgramLosesItsLeaseThoughItsForkLivesOn() throws Exception {
     try (Program worker = startWorker(Map.of("TOKEN", token, "EXEC", "yes"))) {
       block(worker, 600);
-      assertThat(attemptsOfferedWithin(15_000)).containsExactly("2");
+      assertThat(attemptsOfferedWithin(15_000)).containsExactly("1");
     }
   }
 

@@ -68,7 +68,7 @@ final class Losses {
     // A process that has died may have run more than this dispatcher knows of.
     boolean hadUnseenCompany =
         taker.pool().key().polled()
-            ? taker.hasOtherSources()
+            ? taker.hasOtherSources() || (taker.renewsAsPoller() && !lease.isSuspect())
             : !workerLives(lease, lostAt)
                 && (taker.hasOtherSources()
                     || !lease.isSuspect()

@@ -125,7 +125,8 @@ public final class JobReader {
         case "order_key" -> orderKey = in.string();
         case "queue" -> queue = in.string();
         case "type" -> type = in.string();
-        case "delay_ms" -> delayMillis = in.integer();
+        // The time until a deadline is negative once that has passed.
+        case "delay_ms" -> delayMillis = Math.max(0, in.integer());
         case "due_at_ms" -> dueAtMillis = in.integer();
         case "max_delay_ms" -> maxDelayMillis = in.integer();
         case "expires_in_ms" -> {

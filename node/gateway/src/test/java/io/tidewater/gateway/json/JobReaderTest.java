@@ -34,6 +34,13 @@ class JobReaderTest {
   }
 
   @Test
+  void aDelayThatHasPassedIsNone() {
+    JobReader.Item item = read("{'type':'t','delay_ms':-1000}");
+    assertThat(item.problem()).isNull();
+    assertThat(item.job().delayMillis()).isZero();
+  }
+
+  @Test
   void aJobsOwnHeadersWin() {
     assertThat(read("{'type':'t','headers':{'traceparent':'own'}}").job().headers())
         .isEqualTo(Map.of("traceparent", "own"));
@@ -48,7 +55,7 @@ class JobReaderTest {
           {'payload':'x'}                                   | type is required
           {'type':'*'}                                      | type must not be *
           {'type':'t','id':''}                              | id must be 1 to 256 bytes
-          {'type':'t','delay_ms':-1}                        | delay_ms must be from 0
+          {'type':'t','delay_ms':9999999999999}             | delay_ms must be from 0
           {'type':'t','payload':'\\ud800'}                  | payload must be valid Unicode
           {'type':'t','payload_base64':'!'}                 | payload_base64 must be Base64
           {'type':'t','payload':'','payload_base64':''}     | must not both be given

@@ -69,6 +69,10 @@ public final class Settlement {
     boolean is(Action action) {
       return outcome.action() == action;
     }
+
+    boolean asksToStart() {
+      return is(Action.EXTEND) && outcome.precedesStart() != null;
+    }
   }
 
   private final Group group;
@@ -224,6 +228,11 @@ public final class Settlement {
 
   private void judge(Pending next, JobRef job) {
     OfRun event = eventOf(next, job);
+    if (next.asksToStart() && event.run().isOutdated(job.state())) {
+      // The lease stays until its worker gives it back, as this may be a late copy of the question.
+      reply(next, false);
+      return;
+    }
     Long revision = unexpectedRevision(event, job.state());
     if (revision != null) {
       // It also serves if the dispatcher refuses, as the record soon has that one's revision.
@@ -269,8 +278,8 @@ public final class Settlement {
 
   /** A dispatcher takes such a start for unused, unless it has itself let the job start. */
   private boolean asksForSlowStart(Pending next, JobRef job) {
-    return next.is(Action.EXTEND)
-        && next.outcome().precedesStart() != null
+    return next.asksToStart()
+        && next.reporter().report() == null
         && next.lease().epoch() != null
         && policies.get().hasSlowRate(job);
   }

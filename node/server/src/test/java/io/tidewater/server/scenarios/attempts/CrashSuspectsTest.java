@@ -484,6 +484,16 @@ class CrashSuspectsTest {
     }
   }
 
+  @Test
+  void aLoneJobOfAPollerThatRenewsIsChargedFromItsThirdLoss() {
+    cluster.enqueue("good");
+    for (int losses = 1; losses <= 3; losses++) {
+      take(SmallCluster.QUEUE, "process", 1, LEASE_MILLIS);
+      cluster.world.runFor(LEASE_MILLIS + STEP_MILLIS);
+      assertThat(stateOf("good") == JobView.State.DEAD).isEqualTo(losses == 3);
+    }
+  }
+
   @ParameterizedTest(name = "of {0} ms")
   @ValueSource(longs = {500, 30_000})
   void anUnnamedPollerIsChargedThoughItsAddressHadAnEarlierOrLongerLeaseInAnotherQueue(
@@ -523,10 +533,19 @@ class CrashSuspectsTest {
   @ValueSource(booleans = {false, true})
   void aCancelledJobIsCompanyPastItsLeaseAtAPollerThatReportsEveryEnd(boolean ends) {
     WorkerTag tag = WorkerTag.ofPoller(SmallCluster.QUEUE, "process", "host", 1).withQueues(1);
+    // A job's first two losses cost nothing, whatever its company.
+    cluster.enqueue("good");
+    for (int losses = 0; losses < 2; losses++) {
+      take(SmallCluster.QUEUE, "earlier", 1, LEASE_MILLIS);
+      cluster.world.runFor(LEASE_MILLIS + STEP_MILLIS);
+    }
+    Outcome snooze =
+        new Outcome(cluster.lease(60_000).getFirst(), Outcome.Action.RELEASE, "", LEASE_MILLIS);
+    cluster.tellDispatcher(snooze);
+    cluster.enqueue("poison");
     List<Delivery> arrived = new ArrayList<>();
     Connection link = connect(arrived);
-    for (String id : List.of("poison", "good")) {
-      cluster.enqueue(id);
+    for (int polls = 0; polls < 2; polls++) {
       link.send(
           new WorkerRequest.Poll(
               ++requests, SmallCluster.QUEUE, List.of(), 1, 1_000, LEASE_MILLIS, false, 0, tag));
