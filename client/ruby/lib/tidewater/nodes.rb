@@ -16,10 +16,11 @@ module Tidewater
     end
 
     # Makes one try, and gives a result for each item. It yields any response, for its headers.
-    def post_batch(field, items, headers, deadline)
+    # `waiting` is called now and then while the try is open.
+    def post_batch(field, items, headers, deadline, waiting)
       with_node do |node|
         body = "{\"#{field}\":[#{items.join(',')}]}"
-        response = node.post("/v1/#{field}", body, headers, deadline:, probe_every: PROBE_EVERY)
+        response = node.post("/v1/#{field}", body, headers, deadline:, probe_every: PROBE_EVERY, &waiting)
         yield response
         results = list_in(response, 'results', node)
         raise Unknown.new('unavailable', "#{node}: the reply lacks a result") unless results.size == items.size

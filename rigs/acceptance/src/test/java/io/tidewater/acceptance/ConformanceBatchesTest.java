@@ -85,7 +85,7 @@ class ConformanceBatchesTest extends Conformance {
   @ClientsWith({HTTP, WORKER})
   void aJobWhoseFollowUpHasNoRoomWaitsUncharged(Client client) throws Exception {
     enqueueStep("a");
-    api.call("PUT", "/v1/policies/" + queue + "/*", "{'queue_quota_bytes':1048576}").ok();
+    api.call("PUT", "/v1/policies/" + queue + "/*", "{'queue_quota_bytes':2097152}").ok();
     String filler = "{'jobs':[{'queue':%s,'type':'filler','payload':%s}]}";
     for (int bytes : List.of(100_000, 5_000, 200, 1)) {
       Api.eventually(() ->
@@ -94,6 +94,8 @@ class ConformanceBatchesTest extends Conformance {
                       .map(_ -> api.post("/v1/jobs", filler, queue, Api.noise(bytes)).status()))
               .contains(507));
     }
+    // Follow-ups have a reserve above the quota, which this leaves used up.
+    api.call("PUT", "/v1/policies/" + queue + "/*", "{'queue_quota_bytes':1048576}").ok();
     try (Program worker = run(client, "work", node)) {
       Api.eventually(
           () -> assertThat(job(queue, "a").get("state").asString()).isEqualTo("delayed"));
