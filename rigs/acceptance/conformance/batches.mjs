@@ -1,4 +1,5 @@
 // The Node.js client's part in ConformanceBatchesTest, which describes the commands.
+import { randomBytes } from 'node:crypto';
 import { JobFailure, Tidewater } from '@tidewater/client';
 
 const [command, servers, queue, ...numbers] = process.argv.slice(2);
@@ -25,7 +26,7 @@ async function produce() {
 function step(job) {
   console.log('step', job.text, job.attempt);
   if (job.text.length < 3) job.thenEnqueue({ type: 'step', queue, payload: `${job.text}+` });
-  if (job.text === 'large') job.thenEnqueue({ type: 'next', queue, payload: 'x'.repeat(10_000), delayMs: -1000 });
+  if (job.text === 'large') job.thenEnqueue({ type: 'next', queue, payload: randomBytes(300_000), delayMs: -1000 });
   if (job.text === 'bad') job.thenEnqueue({ type: '*', queue });
 }
 

@@ -38,7 +38,7 @@ def step(job):
     if len(job.text) < 3:
         job.then_enqueue("step", job.text + "+", queue=queue)
     if job.text == "large":
-        job.then_enqueue("next", "x" * 10_000, queue=queue, delay=-1)
+        job.then_enqueue("next", os.urandom(300_000), queue=queue, delay=-1)
     if job.text == "bad":
         job.then_enqueue("*", queue=queue)
 

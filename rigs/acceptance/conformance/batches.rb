@@ -33,7 +33,7 @@ when 'work'
   step = lambda do |job|
     say 'step', job.payload, job.attempt
     job.then_enqueue('step', "#{job.payload}+", queue:) if job.payload.size < 3
-    job.then_enqueue('next', 'x' * 10_000, queue:, delay: -1) if job.payload == 'large'
+    job.then_enqueue('next', Random.bytes(300_000), queue:, delay: -1) if job.payload == 'large'
     job.then_enqueue('*', queue:) if job.payload == 'bad'
   end
   part = ->(job) { say 'part', job.part, job.payload }

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -76,7 +77,9 @@ func step(_ context.Context, job *tidewater.Job) error {
 	if len(text) < 3 {
 		job.ThenEnqueue(tidewater.NewJob{Type: "step", Queue: queue, Payload: []byte(text + "+")})
 	} else if text == "large" {
-		job.ThenEnqueue(tidewater.NewJob{Type: "next", Queue: queue, Payload: make([]byte, 10_000), Delay: -time.Second})
+		noise := make([]byte, 300_000)
+		support.Must(rand.Read(noise))
+		job.ThenEnqueue(tidewater.NewJob{Type: "next", Queue: queue, Payload: noise, Delay: -time.Second})
 	} else if text == "bad" {
 		job.ThenEnqueue(tidewater.NewJob{Type: "*", Queue: queue})
 	}

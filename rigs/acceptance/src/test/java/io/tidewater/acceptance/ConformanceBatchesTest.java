@@ -84,8 +84,8 @@ class ConformanceBatchesTest extends Conformance {
   @ParameterizedTest
   @ClientsWith({HTTP, WORKER})
   void aJobWhoseFollowUpHasNoRoomWaitsUncharged(Client client) throws Exception {
-    enqueueStep("a");
-    api.call("PUT", "/v1/policies/" + queue + "/*", "{'queue_quota_bytes':2097152}").ok();
+    enqueueLargeStep();
+    api.call("PUT", "/v1/policies/" + queue + "/*", "{'queue_quota_bytes':1048576}").ok();
     String filler = "{'jobs':[{'queue':%s,'type':'filler','payload':%s}]}";
     for (int bytes : List.of(100_000, 5_000, 200, 1)) {
       Api.eventually(() ->
@@ -94,21 +94,18 @@ class ConformanceBatchesTest extends Conformance {
                       .map(_ -> api.post("/v1/jobs", filler, queue, Api.noise(bytes)).status()))
               .contains(507));
     }
-    // Follow-ups have a reserve above the quota, which this leaves used up.
-    api.call("PUT", "/v1/policies/" + queue + "/*", "{'queue_quota_bytes':1048576}").ok();
     try (Program worker = run(client, "work", node)) {
       Api.eventually(
           () -> assertThat(job(queue, "a").get("state").asString()).isEqualTo("delayed"));
       assertThat(job(queue, "a").get("attempts").asInt()).isZero();
-      assertThat(worker.said("step")).containsOnly("a 1");
+      assertThat(worker.said("step")).containsOnly("large 1");
     }
   }
 
   @ParameterizedTest
   @ClientsWith({HTTP, WORKER})
   void soDoesOneWhoseFollowUpAProxyWillNotPassOn(Client client) throws Exception {
-    String step = "{'jobs':[{'id':'a','queue':%s,'type':'step','payload':'large'}]}";
-    api.post("/v1/jobs", step, queue).ok();
+    enqueueLargeStep();
     try (var proxy = new FaultyProxy(node)) {
       proxy.always(post ->
           post.body().length() > 5_000 ? new FaultyProxy.Reply(413, "<html>") : post.deliver());
@@ -132,6 +129,12 @@ class ConformanceBatchesTest extends Conformance {
           .isInstanceOf(TidewaterException.class);
       assertThatThrownBy(holed::finish).isInstanceOf(TidewaterException.class);
     }
+  }
+
+  /** Its follow-up is larger than the reserve that a quota of 1 MiB has for follow-ups. */
+  private void enqueueLargeStep() {
+    String step = "{'jobs':[{'id':'a','queue':%s,'type':'step','payload':'large'}]}";
+    api.post("/v1/jobs", step, queue).ok();
   }
 
   private void enqueueStep(String id) {
