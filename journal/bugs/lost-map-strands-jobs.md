@@ -14,6 +14,8 @@
 
 **A wrong guess.** A test with three copies saw jobs start, and we blamed the old shard's leader. In fact that cluster was so young that its log still had the control group's entries, and the map had come back by itself. With an older cluster none starts, so the guard that we had written was dropped.
 
+The simulated tests passed while the real command still got no answer, since a client does not connect without a map. The command now speaks to the node directly, as `init` does. So an embedded node cannot be mended through its own client.
+
 | Option | Verdict |
 |---|---|
 | Make a map from the shards' stored ranges and voters | It lacks the policies, so paused types would start. It must also hear from every node, which only the map lists |

@@ -7,6 +7,8 @@ import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.ClusterStats;
 import io.tidewater.protocol.NodeList;
 import io.tidewater.protocol.NodeView;
+import io.tidewater.server.Founder;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -231,6 +233,28 @@ final class NodeCommands {
 
     @Option(names = "--yes", required = true, description = "Confirms that jobs may be lost.")
     boolean confirmed;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      return shards.contains(ClusterMap.CONTROL_GROUP) && replaceLostMap() ? 0 : super.call();
+    }
+
+    /** A client cannot connect without a map. Returns false unless each named node has lost it. */
+    private boolean replaceLostMap() throws IOException, InterruptedException {
+      try (Founder founder = cluster().access().founder()) {
+        for (String address : cluster().servers()) {
+          if (!founder.hasLostMap(address)) {
+            return false;
+          }
+        }
+        founder.acceptLostMap(cluster().servers().getFirst());
+      }
+      output.print(
+          json -> json.writeNumberProperty("shard", ClusterMap.CONTROL_GROUP),
+          "Founded a new cluster with no policies. The old jobs come back as dead letters, and wait"
+              + " for `tidewater dead redrive --salvaged`.");
+      return true;
+    }
 
     @Override
     boolean run(Tidewater client) throws InterruptedException {

@@ -1,6 +1,7 @@
 package io.tidewater.server;
 
 import io.netty.handler.ssl.SslContext;
+import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.NodeStats;
 import io.tidewater.protocol.access.Actions;
 import io.tidewater.protocol.access.FinishedOperation;
@@ -79,10 +80,33 @@ public final class Founder implements AutoCloseable {
     }
   }
 
+  /** Whether that node answers, and has jobs but no map. */
+  public boolean hasLostMap(String address) throws IOException, InterruptedException {
+    String trouble = whyNotReady(address);
+    return trouble != null && trouble.contains("has lost the cluster's map");
+  }
+
+  /** Has that node found a new cluster, which salvages the old one's jobs. */
+  public void acceptLostMap(String address) throws IOException, InterruptedException {
+    var accept = new ControlRequest.AcceptRisk(1, ClusterMap.CONTROL_GROUP);
+    String problem;
+    try {
+      Message reply = ask(address, accept);
+      if (reply instanceof ControlReply.Done) {
+        audit(address, accept, FinishedOperation.DONE, 1);
+        return;
+      }
+      problem = reply instanceof Refusal.Rejected no ? no.message() : "it is founding one already";
+    } catch (TransportException e) {
+      problem = passing(address, e);
+    }
+    throw new IOException("cannot found a new cluster at " + address + ": " + problem);
+  }
+
   /** Has the node write the audit line, as the client does for other operations. */
-  private void audit(String address, ControlRequest.Init init, String outcome, long count)
+  private void audit(String address, ControlRequest request, String outcome, long count)
       throws InterruptedException {
-    String action = Objects.requireNonNull(Actions.ofEdit(init));
+    String action = Objects.requireNonNull(Actions.ofEdit(request));
     var finished = new FinishedOperation(action, outcome, count);
     try {
       var _ = ask(address, new ControlRequest.FetchMap(1, 0, 0, null, null, finished));
