@@ -1,12 +1,12 @@
 package io.tidewater.client.core;
 
-import io.tidewater.protocol.Operation;
 import io.tidewater.client.core.SweepCursor.Mark;
 import io.tidewater.client.core.SweepCursor.Position;
 import io.tidewater.protocol.ClusterMap;
 import io.tidewater.protocol.JobKey;
 import io.tidewater.protocol.JobPage;
 import io.tidewater.protocol.JobView;
+import io.tidewater.protocol.Operation;
 import io.tidewater.protocol.Selection;
 import io.tidewater.protocol.message.ShardReply;
 import io.tidewater.protocol.message.ShardRequest;
