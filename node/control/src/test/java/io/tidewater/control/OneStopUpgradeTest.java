@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import static io.tidewater.protocol.ClusterMap.FORMAT_MAX;
 import static io.tidewater.protocol.ClusterMap.FORMAT_MIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,7 +80,7 @@ class OneStopUpgradeTest {
     restart(List.of(1, 2, 3), true);
     cluster.world.runFor(5_000);
 
-    assertThatAllServeAt(FORMAT_MIN);
+    assertThatAllServeAt(FORMAT_MAX);
   }
 
   @Test
@@ -162,7 +163,7 @@ class OneStopUpgradeTest {
     restart(forward ? List.of(leader) : others, forward);
     cluster.world.runFor(10_000);
 
-    assertThatAllServeAt(forward ? FORMAT_MIN : RETIRED);
+    assertThatAllServeAt(forward ? FORMAT_MAX : RETIRED);
     assertThat(cluster.map().policies()).containsKey(TYPE);
   }
 }
