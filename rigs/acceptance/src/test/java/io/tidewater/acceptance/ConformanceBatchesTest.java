@@ -12,6 +12,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.TidewaterException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,7 +85,10 @@ class ConformanceBatchesTest extends Conformance {
   @ParameterizedTest
   @ClientsWith({HTTP, WORKER})
   void aJobWhoseFollowUpHasNoRoomWaitsUncharged(Client client) throws Exception {
-    enqueueLargeStep();
+    // An order key puts both on one shard, whose reserve for follow-ups the first uses up.
+    String keyed = "{'jobs':[{'queue':%s,'type':%s,'payload':'large','order_key':'k'}]}";
+    api.post("/v1/jobs", keyed, queue, "first").ok();
+    String id = api.post("/v1/jobs", keyed, queue, "step").ok().findValuesAsString("id").getFirst();
     api.call("PUT", "/v1/policies/" + queue + "/*", "{'queue_quota_bytes':1048576}").ok();
     String filler = "{'jobs':[{'queue':%s,'type':'filler','payload':%s}]}";
     for (int bytes : List.of(100_000, 5_000, 200, 1)) {
@@ -94,10 +98,16 @@ class ConformanceBatchesTest extends Conformance {
                       .map(_ -> api.post("/v1/jobs", filler, queue, Api.noise(bytes)).status()))
               .contains(507));
     }
+    var first = api.post("/v1/leases", "{'queue':%s,'types':['first']}", queue).ok();
+    api.post(
+            "/v1/outcomes",
+            "{'outcomes':[{'lease':%s,'action':'complete','enqueue':[%s]}]}",
+            first.findValuesAsString("lease").getFirst(),
+            Map.of("queue", queue, "type", "filler", "payload", Api.noise(400_000)))
+        .ok();
     try (Program worker = run(client, "work", node)) {
-      Api.eventually(
-          () -> assertThat(job(queue, "a").get("state").asString()).isEqualTo("delayed"));
-      assertThat(job(queue, "a").get("attempts").asInt()).isZero();
+      Api.eventually(() -> assertThat(job(queue, id).get("state").asString()).isEqualTo("delayed"));
+      assertThat(job(queue, id).get("attempts").asInt()).isZero();
       assertThat(worker.said("step")).containsOnly("large 1");
     }
   }
@@ -131,7 +141,6 @@ class ConformanceBatchesTest extends Conformance {
     }
   }
 
-  /** Its follow-up is larger than the reserve that a quota of 1 MiB has for follow-ups. */
   private void enqueueLargeStep() {
     String step = "{'jobs':[{'id':'a','queue':%s,'type':'step','payload':'large'}]}";
     api.post("/v1/jobs", step, queue).ok();
