@@ -445,6 +445,7 @@ public sealed interface ShardRequest extends Request {
    * @param standby the one that asks
    * @param ask in a form that only shards read
    * @param format that of the standby's cluster. One that names none has format 7
+   * @param extendedAsk the same with its extensions, which release 0.5.0 refuses within {@code ask}
    */
   @Tag(6201)
   record Pull(
@@ -454,14 +455,15 @@ public sealed interface ShardRequest extends Request {
       long standby,
       long firstHash,
       byte[] ask,
-      @Extension(value = 7100, advisory = true) @Nullable Integer format)
+      @Extension(value = 7100, advisory = true) @Nullable Integer format,
+      @Extension(value = 7004, advisory = true) byte @Nullable [] extendedAsk)
       implements ShardRequest {
     public int standbyFormat() {
       return format == null ? 7 : format;
     }
 
     public Pull to(long request, int owner) {
-      return new Pull(request, owner, primary, standby, firstHash, ask, format);
+      return new Pull(request, owner, primary, standby, firstHash, ask, format, extendedAsk);
     }
   }
 

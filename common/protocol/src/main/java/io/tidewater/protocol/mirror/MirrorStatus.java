@@ -121,13 +121,13 @@ public record MirrorStatus(
   /** A snapshot of a closed primary is the last only if this promotion has kept that closed. */
   private static long lagOf(
       List<ShardCopy> copies, Mirroring mirroring, State state, long nowMillis, long asOfMillis) {
-    long until =
-        copies.stream()
-            .filter(copy -> !(copy.isLast() && mirroring.needsLast()))
-            .mapToLong(copy -> state == State.PROMOTED ? copy.openedAtMillis() : nowMillis)
-            .max()
-            .orElse(asOfMillis);
-    return Math.max(0, until - asOfMillis);
+    // Only last snapshots show that nothing is lacking. The time may have gone back in a reboot.
+    return copies.stream()
+        .filter(copy -> !(copy.isLast() && mirroring.needsLast()))
+        .mapToLong(copy -> state == State.PROMOTED ? copy.openedAtMillis() : nowMillis)
+        .map(untilMillis -> Math.max(1, untilMillis - asOfMillis))
+        .max()
+        .orElse(0);
   }
 
   private static State stateOf(Mirroring mirroring, List<ShardCopy> copies) {

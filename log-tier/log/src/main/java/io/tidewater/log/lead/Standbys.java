@@ -111,7 +111,7 @@ final class Standbys {
             store.shard(), group.epoch(), Objects.requireNonNull(proposals.range()).seal());
     Ask asked;
     try {
-      asked = Ask.CODEC.decode(request.ask());
+      asked = Ask.CODEC.decode(Objects.requireNonNullElse(request.extendedAsk(), request.ask()));
     } catch (MalformedException e) {
       call.reply(new Refusal.Rejected(call.id(), "invalid", "the pull is malformed"));
       return;

@@ -34,6 +34,10 @@ public record Ask(
   /** With records of finished jobs and a delta, it fits a frame. */
   private static final int RECORD_BYTES_MAX = 32 << 20;
 
+  Ask withoutExtensions() {
+    return new Ask(cursor, lastHash, savedIndex, recordBytes, deltaBytes, null, null);
+  }
+
   /** For one shard's page, so that those of all the shards that a node leads fit its memory. */
   public static int recordBytesMax(ShardStore store, ClusterMap map) {
     int shardsLed = Math.ceilDiv(map.shards().size(), Math.max(1, map.members().size()));

@@ -198,8 +198,9 @@ public final class StandbyShard {
         mirroring.primaryId(),
         leader.topology().map().clusterId(),
         own.first(),
-        Ask.CODEC.encode(ask),
-        leader.topology().map().formatVersion());
+        Ask.CODEC.encode(ask.withoutExtensions()),
+        leader.topology().map().formatVersion(),
+        Ask.CODEC.encode(ask));
   }
 
   private void takePage(Puller pages, Mirroring mirroring, Mirrored state) {

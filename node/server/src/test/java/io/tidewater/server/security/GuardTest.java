@@ -285,7 +285,7 @@ class GuardTest {
     Client client = new Client("*", Right.MIRROR);
     List<Message> needed =
         List.of(
-            new Pull(1, 1, 1, 2, 0, new byte[0], null),
+            new Pull(1, 1, 1, 2, 0, new byte[0], null, null),
             new ControlRequest.GetDefinitions(2, ""),
             new ControlRequest.ChangePolicy(3, Replaced.POLICY, PolicyChange.DELETE));
     needed.forEach(client.guard::receive);

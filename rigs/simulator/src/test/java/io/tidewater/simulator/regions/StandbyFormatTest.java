@@ -9,6 +9,11 @@ import io.tidewater.protocol.mirror.MirrorStatus.State;
 import io.tidewater.server.node.Node;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
+import io.tidewater.log.mirror.Cursor;
+import io.tidewater.protocol.message.ShardRequest;
+import io.tidewater.protocol.wire.Codec;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +53,29 @@ class StandbyFormatTest {
     assertThat(raise(standby)).isTrue();
 
     assertThat(primary.holdsInTime(() -> primary.map().hasFormat(FORMAT_MAX))).isTrue();
+  }
+
+  /** As release 0.5.0 declares it. Its decoder skips no extension there. */
+  record ReleasedAsk(
+      Cursor cursor, long lastHash, long savedIndex, int recordBytes, int deltaBytes) {}
+
+  @Test
+  void aPrimaryOfTheLastReleaseCanReadEveryPull() {
+    List<byte[]> asks = new ArrayList<>();
+    for (var host : primary.nodes()) {
+      host.program()
+          .ignore(message -> {
+            if (message instanceof ShardRequest.Pull pull) {
+              asks.add(pull.ask());
+            }
+            return false;
+          });
+    }
+
+    world.runFor(3_000);
+
+    assertThat(asks.stream().map(Codec.of(ReleasedAsk.class)::decode))
+        .anyMatch(ask -> ask.savedIndex() > 0);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.tidewater.protocol.Policy;
 import io.tidewater.protocol.mirror.MirrorStatus.State;
 import io.tidewater.simulator.regions.Ledger.Kind;
 import io.tidewater.simulator.regions.Ledger.Name;
+import io.tidewater.world.Host;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,22 @@ class StandbyTimeTest extends PrimaryAndStandby {
 
     // A start is logged for a few seconds later than it comes, which a new issuer cannot know.
     assertThat(startsAtMillis.getLast() - startsAtMillis.getFirst()).isBetween(39_750L, 45_000L);
+  }
+
+  @Test
+  void aForcedPromotionClaimsNoLossThoughTheStandbysTimeHasGoneBack() {
+    Region standby = following(new Region(world, shape(24 << 20), 10, 1, -120_000));
+    world.runFor(35_000);
+    standby.nodes().forEach(Host::powerLoss);
+    enqueue(10, 0);
+    primary.nodes().forEach(Host::powerLoss);
+    standby.nodes().forEach(Region::restart);
+    standby.awaitReady();
+
+    standby.promoteByForce();
+    await(() -> standby.status().state() == State.PROMOTED, standby);
+
+    assertThat(standby.status().lostNothing()).isFalse();
   }
 
   private void promote(Region standby) {
