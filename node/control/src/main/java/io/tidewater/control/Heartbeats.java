@@ -284,8 +284,14 @@ final class Heartbeats {
     return leader != 0
         && last != null
         && (replicas.areAwaited() || !cache.map().seated().isEmpty())
-        && !(last.led().equals(replicas.led())
-            && last.finishedSplits().equals(tiers.finishedSplits()));
+        && (!last.led().equals(replicas.led())
+            || !last.finishedSplits().equals(tiers.finishedSplits())
+            || hasBecomeReadyAsLeader(last));
+  }
+
+  /** The heartbeat that tells of a new lead can come before that is ready, and hold up the next. */
+  private boolean hasBecomeReadyAsLeader(Heartbeat told) {
+    return !told.ready() && !told.led().isEmpty() && tiers.stats(false).ready();
   }
 
   /** Takes turns among the control nodes, the seeds and, in case all those have left, the rest. */
