@@ -40,8 +40,9 @@ public final class EarlierCauses {
     if (noneHasEnded && had(episode, Cause.HUNG)) {
       return Cause.HUNG;
     }
-    // The first jobs to end may have begun before the restart, and then seem quick.
-    boolean isTooSoon = noneHasEnded || 1_000 * upMillis < 2 * episode.meanRunMicrosMax();
+    // The first jobs to end may have begun before the restart, and then seem quick. They hold the
+    // slots for one run, so the mean is right only some time after a second.
+    boolean isTooSoon = noneHasEnded || 1_000 * upMillis < 3 * episode.meanRunMicrosMax();
     boolean isAsSlow = isTooSoon || meanRunMicros >= episode.meanRunMicrosMax() / 2;
     return isAsSlow && had(episode, Cause.SLOW_HANDLERS) ? Cause.SLOW_HANDLERS : cause;
   }
