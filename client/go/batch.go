@@ -59,7 +59,7 @@ func (b *BatchWriter) Finish(ctx context.Context) error {
 		return err
 	}
 	count := marshal(map[string]any{"batch": b.FinalJob.Batch, "parts": b.parts})
-	_, err := b.client.producer.send(ctx, &Pending{batch: b.FinalJob.Batch}, func() ([]byte, *Error) { return count, nil }).Wait()
+	_, err := b.client.producer.send(ctx, "", func() ([]byte, *Error) { return count, nil }).Wait()
 	return err
 }
 

@@ -28,8 +28,8 @@ func (f *fence) nextSerial() int64 {
 	return f.lastSerial
 }
 
-// header takes ascending serials. None below floor will be sent again. Any of the first resent may have been saved.
-func (f *fence) header(floor int64, serials []int64, resent int, now time.Time) http.Header {
+// header takes ascending serials, below which none will be sent again. Any of the first resent may have been saved.
+func (f *fence) header(serials []int64, resent int, now time.Time) http.Header {
 	steps := make([]string, len(serials))
 	var previous int64
 	for i, serial := range serials {
@@ -37,9 +37,6 @@ func (f *fence) header(floor int64, serials []int64, resent int, now time.Time) 
 	}
 	for len(steps) > 1 && steps[len(steps)-1] == "1" {
 		steps = steps[:len(steps)-1]
-	}
-	if floor < serials[0] {
-		steps[0] = strconv.FormatInt(floor, 10) + ";" + steps[0]
 	}
 	header := http.Header{
 		"Tidewater-Sender":  {f.sender},

@@ -11,9 +11,9 @@ const resendTimeMax = 3 * time.Minute
 
 // A Pending is an enqueue that [Client.Submit] has started.
 type Pending struct {
-	id, orderKey, batch string
-	encoded             []byte
-	serial              int64
+	id      string
+	encoded []byte
+	serial  int64
 	// ctx is the caller's, with the client's timeout. It also ends once the enqueue has its result.
 	ctx    context.Context
 	cancel context.CancelFunc

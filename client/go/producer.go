@@ -2,7 +2,6 @@ package tidewater
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"time"
 )
@@ -14,7 +13,7 @@ const (
 )
 
 // A producer sends a job at once when idle and in batches when busy, and again until its result is known.
-// One batch is under way at a time, which keeps the jobs in order. Only one that hangs is passed.
+// One batch is under way at a time, which keeps the jobs in order.
 type producer struct {
 	nodes   *nodes
 	timeout time.Duration
@@ -25,7 +24,7 @@ type producer struct {
 	isClosed  bool
 	submitted chan *Pending
 
-	// Only the goroutine of run uses these, but see passIfHung.
+	// Only the goroutine of run uses these.
 	fence *fence
 	open  []*Pending
 	// itemsMax is lowered while a batch that was refused as a whole goes in parts.
@@ -49,10 +48,11 @@ func (p *producer) submit(ctx context.Context, job NewJob) *Pending {
 	if job.ID == "" && job.Batch == "" {
 		job.ID = randomHex(16)
 	}
-	return p.send(ctx, &Pending{id: job.ID, orderKey: job.OrderKey, batch: job.Batch}, job.encode)
+	return p.send(ctx, job.ID, job.encode)
 }
 
-func (p *producer) send(ctx context.Context, pending *Pending, encode func() ([]byte, *Error)) *Pending {
+func (p *producer) send(ctx context.Context, id string, encode func() ([]byte, *Error)) *Pending {
+	pending := &Pending{id: id}
 	pending.ctx, pending.cancel = context.WithTimeout(ctx, p.timeout)
 	var err *Error
 	if pending.encoded, err = encode(); err != nil {
@@ -110,14 +110,10 @@ func (p *producer) takeSubmitted() bool {
 		if !ok {
 			return false
 		}
-		p.take(job)
+		job.serial = p.fence.nextSerial()
+		p.open = append(p.open, job)
 	}
 	return true
-}
-
-func (p *producer) take(job *Pending) {
-	job.serial = p.fence.nextSerial()
-	p.open = append(p.open, job)
 }
 
 // try sends the first of the open jobs, and returns false if the next try should wait.
@@ -127,65 +123,34 @@ func (p *producer) try() bool {
 	if len(batch) == 0 {
 		return true
 	}
+	items, serials := make([][]byte, len(batch)), make([]int64, len(batch))
+	for i, job := range batch {
+		items[i], serials[i] = job.encoded, job.serial
+	}
 	// After the timeout nobody awaits these jobs, and they must not hold up later ones.
 	ctx, cancel := context.WithTimeout(context.Background(), p.timeout)
 	defer cancel()
-	header := p.fence.header(batch[0].serial, serialsOf(batch), resent, now)
-	stopPassing := p.passIfHung(ctx, batch)
-	answer, err := p.post(ctx, batch, header)
-	isSplit := isRefusedAsWhole(err) && len(batch) > 1
+	answer, err := p.nodes.postBatch(ctx, "jobs", items, p.fence.header(serials, resent, now))
+	p.fence.learnTime(answer.header)
+	isSplit := err != nil && len(batch) > 1 && (err.Code == codeInvalid || err.Code == codeTooLarge)
 	if isSplit {
+		// One job or a proxy's limit can refuse the whole request, whose parts may pass.
+		p.itemsMax = len(batch) / 2
 		err = &Error{Code: codeUnavailable, Message: err.Message}
 	}
-	unsettled, inDoubt := endTries(batch, now, answer, err)
-	if err != nil {
-		// The jobs that pass these went to the same node.
-		cancel()
-	}
-	stopPassing()
-	if isSplit {
-		p.itemsMax = len(batch) / 2
-	}
-	p.fence.learnTime(answer.header)
-	p.fence.inDoubt = p.fence.inDoubt || inDoubt
-	p.open = append(unsettled, p.open...)
-	return isSplit || len(unsettled) < len(batch)
-}
-
-func (p *producer) post(ctx context.Context, batch []*Pending, header http.Header) (reply, *Error) {
-	items := make([][]byte, len(batch))
-	for i, job := range batch {
-		items[i] = job.encoded
-	}
-	return p.nodes.postBatch(ctx, "jobs", items, header)
-}
-
-func serialsOf(batch []*Pending) []int64 {
-	serials := make([]int64, len(batch))
-	for i, job := range batch {
-		serials[i] = job.serial
-	}
-	return serials
-}
-
-// isRefusedAsWhole says whether one job or a proxy's limit may have refused a request, whose parts may pass.
-func isRefusedAsWhole(err *Error) bool {
-	return err != nil && (err.Code == codeInvalid || err.Code == codeTooLarge)
-}
-
-// endTries gives the jobs that need another try, and whether any may have been saved with no word of it.
-func endTries(batch []*Pending, sentAt time.Time, answer reply, err *Error) (unsettled []*Pending, inDoubt bool) {
+	var unsettled []*Pending
 	for i, job := range batch {
 		item, itemErr := result{}, err
 		if err == nil {
 			item, itemErr = answer.Results[i], answer.Results[i].err()
 		}
-		inDoubt = inDoubt || itemErr != nil && itemErr.mayBeDone
-		if !job.endTry(sentAt, item, itemErr) {
+		p.fence.inDoubt = p.fence.inDoubt || itemErr != nil && itemErr.mayBeDone
+		if !job.endTry(now, item, itemErr) {
 			unsettled = append(unsettled, job)
 		}
 	}
-	return unsettled, inDoubt
+	p.open = append(unsettled, p.open...)
+	return isSplit || len(unsettled) < len(batch)
 }
 
 // nextBatch takes as many open jobs as fit. Any of the first resent of them may have been saved.

@@ -27,4 +27,4 @@ A second sender for the passing jobs was rejected on paper. It needs no header, 
 
 **A sliced batch** ended at the first slice with an `unknown`. Now only later jobs with the same ID or order key are left out, and no slice but the last waits for a shard that has no leader (`JobBatchTest`, `LeaderlessShardTest.soIsASliceThatOthersWaitBehind`).
 
-**Still open,** with no test. Two hung requests at once, or one of most of a megabyte, hold up the rest. A single job of 1 MiB for the stopped shard leaves no room beside it. The Go and Ruby clients [have since learned to pass a hung request](hung-request-holds-go-and-ruby-enqueues.md), but do not give resends only half of a batch.
+**Still open,** with no test. Two hung requests at once, or one of most of a megabyte, hold up the rest. A single job of 1 MiB for the stopped shard leaves no room beside it. The Go, Ruby and PHP clients were not changed.

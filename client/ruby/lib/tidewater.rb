@@ -4,7 +4,6 @@ require 'json'
 require 'net/http'
 require 'openssl'
 require 'securerandom'
-require 'set'
 require 'socket'
 
 require_relative 'tidewater/batch_writer'
@@ -23,7 +22,6 @@ require_relative 'tidewater/authority_file'
 require_relative 'tidewater/node'
 require_relative 'tidewater/nodes'
 require_relative 'tidewater/outcomes'
-require_relative 'tidewater/passing'
 require_relative 'tidewater/receipt'
 require_relative 'tidewater/run'
 require_relative 'tidewater/suspects'
@@ -32,5 +30,5 @@ require_relative 'tidewater/worker'
 # A client of the Tidewater job queue. Begin with {Tidewater::Client}.
 module Tidewater
   private_constant :Batcher, :BulkCall, :Cancellation, :Clock, :Fence, :Forms, :Freshness
-  private_constant :Node, :Nodes, :Outcomes, :Passing, :Run, :Suspects
+  private_constant :Node, :Nodes, :Outcomes, :Run, :Suspects
 end

@@ -30,12 +30,6 @@ when 'closed'
   tell { client.work(queue:) { nil } }
   tell { client.enqueue('t', queue:) }
 when 'burst' then tell { Array.new(2000) { client.submit('t', 'x' * 1000, queue:, delay: 3600) }.each(&:receipt).size }
-when 'passed', 'passed-whole'
-  first = mishap == 'passed' ? { id: 'first', order_key: 'message-42' } : { id: '~0a39c022~message-42~first' }
-  client.submit('t', queue:, **first)
-  sleep 0.2
-  client.submit('t', queue:, id: 'second', order_key: 'message-42')
-  client.enqueue('t', queue:, id: 'other')
 when 'failures' then client.work(queue:, slots: 1, grace: Float::INFINITY) { |job| fail_oddly(job) }
 when 'results' then client.work(queue:, slots: 16) { |job| job.result = 'x' * 60_000 }
 # A result of 750 bytes would keep its slot.

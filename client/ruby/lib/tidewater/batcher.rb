@@ -13,7 +13,7 @@ module Tidewater
     # counts the time for which the machine was suspended.
     Item = Struct.new(:json, :serial, :deadline, :done, :doubted_at)
 
-    # With a `fence`, the items go one batch at a time, which keeps them in order. Only one that hangs is passed.
+    # With a `fence`, the items go one batch at a time, which keeps them in order.
     # With `patience`, a batch holds up the next for only so long.
     def initialize(nodes, field, timeout:, bytes_max:, fence: nil, patience: nil)
       @nodes = nodes
@@ -84,8 +84,7 @@ module Tidewater
       failures = 0
       until give_up_on_late(open).empty?
         batch = open.shift(size_max)
-        passing = Passing.new(batch, open) if @fence
-        left = try(batch, waiting: -> { pass(batch.first, passing) if passing&.due? })
+        left = try(batch)
         open.unshift(*(left || batch))
         size_max = left ? [size_max * 2, ITEMS_MAX].min : batch.size / 2
         next if left.nil? || left.empty?
@@ -95,18 +94,6 @@ module Tidewater
         # New jobs cannot go ahead of these, so they go with them.
         fill(open) if @fence
       end
-    end
-
-    # Makes one try beside a hung one. Its jobs keep their places in line until they have results.
-    def pass(oldest, passing)
-      bytes = 0
-      free = passing.free_among(@lock.synchronize { @waiting.first(ITEMS_MAX) })
-                    .take_while { |item| (bytes += item.json.bytesize + 1) <= @bytes_max }
-      return if free.empty?
-
-      settled = free.map(&:serial).to_set - (try(free, passes: oldest) || free).map(&:serial)
-      @lock.synchronize { @waiting.delete_if { |item| settled.include?(item.serial) } }
-      passing.put_off if settled.empty?
     end
 
     def give_up_on_late(items)
@@ -120,9 +107,9 @@ module Tidewater
     end
 
     # Gives the items that need another try, or nil if the batch was refused for what may be one item's fault.
-    def try(batch, passes: nil, waiting: nil)
+    def try(batch)
       sent_at = Time.now
-      results = post(batch, passes, waiting)
+      results = post(batch)
       @trouble = nil
       batch.zip(results).filter_map { |item, result| item unless conclude(item, verdict_of(result), sent_at) }
     rescue Error => e
@@ -131,10 +118,9 @@ module Tidewater
       batch.reject { |item| conclude(item, e, sent_at) }
     end
 
-    def post(batch, passes, waiting)
-      headers = @fence&.headers_for(batch.map(&:serial), (batch.rindex(&:doubted_at) || -1) + 1, passes&.serial)
-      deadline = (passes || batch.first).deadline
-      @nodes.post_batch(@field, batch.map(&:json), headers || {}, deadline, waiting) do |response|
+    def post(batch)
+      headers = @fence&.headers_for(batch.map(&:serial), (batch.rindex(&:doubted_at) || -1) + 1)
+      @nodes.post_batch(@field, batch.map(&:json), headers || {}, batch.first.deadline) do |response|
         @fence&.learn(response['Tidewater-Time'])
       end
     end

@@ -9,14 +9,13 @@ module Tidewater
       @in_doubt = false
     end
 
-    # The serials ascend, and none below the first, or below `floor`, awaits its result.
-    # Any of the first `resent` may have been saved.
-    def headers_for(serials, resent, floor)
+    # The serials ascend, and no lower one awaits its result. Any of the first `resent` may have been saved.
+    def headers_for(serials, resent)
       steps = [0, *serials].each_cons(2).map { |before, serial| serial - before }
       steps.pop while steps.size > 1 && steps.last == 1
       {
         'Tidewater-Sender' => @sender,
-        'Tidewater-Serials' => [*floor, steps.join(',')].join(';'),
+        'Tidewater-Serials' => steps.join(','),
         'Tidewater-Time' => ((Clock.now + @clock_offset) * 1000).round.to_s,
         'Tidewater-Resent' => (resent.to_s if @in_doubt)
       }.compact

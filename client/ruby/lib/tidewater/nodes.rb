@@ -16,11 +16,10 @@ module Tidewater
     end
 
     # Makes one try, and gives a result for each item. It yields any response, for its headers.
-    # `waiting` is called now and then while the try is open.
-    def post_batch(field, items, headers, deadline, waiting)
+    def post_batch(field, items, headers, deadline)
       with_node do |node|
         body = "{\"#{field}\":[#{items.join(',')}]}"
-        response = node.post("/v1/#{field}", body, headers, deadline:, probe_every: PROBE_EVERY, &waiting)
+        response = node.post("/v1/#{field}", body, headers, deadline:, probe_every: PROBE_EVERY)
         yield response
         results = list_in(response, 'results', node)
         raise Unknown.new('unavailable', "#{node}: the reply lacks a result") unless results.size == items.size

@@ -58,18 +58,6 @@ func main() {
 			support.Must(pending.Wait())
 		}
 		fmt.Println("result", len(pendings))
-	case "passed", "passed-whole":
-		job.ID, job.OrderKey = "first", "message-42"
-		if name == "passed-whole" {
-			job.ID, job.OrderKey = "~0a39c022~message-42~first", ""
-		}
-		client.Submit(ctx, job)
-		time.Sleep(200 * time.Millisecond)
-		job.ID, job.OrderKey = "second", "message-42"
-		second := client.Submit(ctx, job)
-		job.ID, job.OrderKey = "other", ""
-		enqueue()
-		support.Must(second.Wait())
 	case "failures":
 		work(tidewater.Worker{Fallback: failOddly, Slots: 1, Grace: math.MaxInt64})
 	case "results":

@@ -291,16 +291,7 @@ class HttpMishapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "NODE, passed",
-    "PYTHON, passed",
-    "GO, passed",
-    "RUBY, passed",
-    "NODE, passed-whole",
-    "PYTHON, passed-whole",
-    "GO, passed-whole",
-    "RUBY, passed-whole"
-  })
+  @CsvSource({"NODE, passed", "PYTHON, passed", "NODE, passed-whole", "PYTHON, passed-whole"})
   void aHungJobThatOthersHavePassedIsStillSavedAndBeforeThoseOfItsKey(Client client, String mishap)
       throws Exception {
     CountDownLatch passed = new CountDownLatch(1);
