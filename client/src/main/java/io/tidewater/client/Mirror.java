@@ -252,6 +252,10 @@ public final class Mirror {
    * Closes this cluster for good, as a standby has been promoted without it. It can still be read.
    */
   public void closeOldPrimary() {
+    repeatAfterConflicts(this::closeAsItIsNow);
+  }
+
+  private void closeAsItIsNow() {
     ClusterMap map = admin.presentTopology().map();
     if (Closure.of(map) == Closure.STANDBY) {
       throw refusal("this is the standby; send that to the old primary");
@@ -279,13 +283,19 @@ public final class Mirror {
 
   /** The control group edits the same policy, so the step is taken anew after each conflict. */
   private void edit(UnaryOperator<@Nullable Mirroring> step) {
-    while (true) {
+    repeatAfterConflicts(() -> {
       Policy before = admin.policy(Mirroring.POLICY.queue(), Mirroring.POLICY.type()).own();
       Mirroring after = step.apply(Mirroring.of(before));
+      change(
+          Mirroring.POLICY,
+          PolicyChange.replacing(before, after == null ? Policy.EMPTY : after.toPolicy()));
+    });
+  }
+
+  private static void repeatAfterConflicts(Runnable readAndChange) {
+    while (true) {
       try {
-        change(
-            Mirroring.POLICY,
-            PolicyChange.replacing(before, after == null ? Policy.EMPTY : after.toPolicy()));
+        readAndChange.run();
         return;
       } catch (TidewaterException e) {
         if (!e.code().equals(PolicyChange.CONFLICT)) {

@@ -4,14 +4,14 @@ import static io.tidewater.protocol.ClusterMap.FORMAT_MAX;
 import static io.tidewater.protocol.ClusterMap.FORMAT_MIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.log.mirror.Cursor;
 import io.tidewater.protocol.message.ControlRequest;
+import io.tidewater.protocol.message.ShardRequest;
 import io.tidewater.protocol.mirror.MirrorStatus.State;
+import io.tidewater.protocol.wire.Codec;
 import io.tidewater.server.node.Node;
 import io.tidewater.world.Host;
 import io.tidewater.world.World;
-import io.tidewater.log.mirror.Cursor;
-import io.tidewater.protocol.message.ShardRequest;
-import io.tidewater.protocol.wire.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
