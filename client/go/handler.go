@@ -2,7 +2,6 @@ package tidewater
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -51,15 +50,13 @@ type Job struct {
 	// Err is for a [Bulk] handler to set. For this job it takes the place of what the handler returns.
 	Err error
 
-	followUps   []json.RawMessage
-	badFollowUp *Error
+	followUps followUps
 }
 
 // ThenEnqueue adds a job that is saved exactly once, in the step that completes this one.
 // It takes no ID or OrderKey. If the cluster finds it invalid, this job's attempt fails.
 func (job *Job) ThenEnqueue(followUp NewJob) {
-	encoded, err := followUp.encode()
-	job.followUps, job.badFollowUp = append(job.followUps, encoded), orDefault(job.badFollowUp, err)
+	job.followUps.add(followUp)
 }
 
 // Permanent wraps a handler's error, so that its job becomes a dead letter.
@@ -137,13 +134,13 @@ func outcomeOf(job *Job, err error) (end outcome) {
 	if err == nil && len(job.Result) > resultBytesMax {
 		err = Permanent(fmt.Errorf("the result must be at most %d bytes, got %d", resultBytesMax, len(job.Result)))
 	}
-	if err == nil && job.badFollowUp != nil {
-		err = job.badFollowUp
+	if err == nil && job.followUps.problem != nil {
+		err = job.followUps.problem
 	}
 	if err == nil {
 		// The handler may use its buffer again while the outcome waits.
 		result := append([]byte(nil), job.Result...)
-		return outcome{Action: "complete", Result: result, FollowUps: job.followUps, SettlesIfRefused: job.followUps != nil}
+		return outcome{Action: "complete", Result: result, FollowUps: job.followUps.encoded, SettlesIfRefused: job.followUps.encoded != nil}
 	}
 	end = outcome{Action: "fail"}
 	if chosen := (*failure)(nil); errors.As(err, &chosen) {

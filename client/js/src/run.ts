@@ -1,5 +1,6 @@
 import { inspect, types } from 'node:util';
 import { JobFailure, type Outcome, type TidewaterError } from './errors.js';
+import { failureOfOversized } from './follow-ups.js';
 import { FRESH_MS, Freshness } from './freshness.js';
 import { formOf, type NewJob } from './new-job.js';
 import { isBulky, type Outcomes } from './outcomes.js';
@@ -171,7 +172,8 @@ export class Run {
     let outcome: Outcome;
     try {
       if (types.isGeneratorObject(await handler(this.#job()))) throw new TypeError('a handler must not be a generator');
-      outcome = this.#followUps ? { ...this.#completion, enqueue: this.#followUps, settle_if_refused: true } : this.#completion;
+      const enqueue = this.#followUps;
+      outcome = enqueue ? (failureOfOversized(enqueue) ?? { ...this.#completion, enqueue, settle_if_refused: true }) : this.#completion;
     } catch (thrown) {
       outcome = outcomeOf(thrown);
     }

@@ -15,6 +15,7 @@ require_relative 'tidewater/client'
 require_relative 'tidewater/clock'
 require_relative 'tidewater/errors'
 require_relative 'tidewater/fence'
+require_relative 'tidewater/follow_ups'
 require_relative 'tidewater/forms'
 require_relative 'tidewater/freshness'
 require_relative 'tidewater/job'
@@ -29,6 +30,6 @@ require_relative 'tidewater/worker'
 
 # A client of the Tidewater job queue. Begin with {Tidewater::Client}.
 module Tidewater
-  private_constant :Batcher, :BulkCall, :Cancellation, :Clock, :Fence, :Forms, :Freshness
+  private_constant :Batcher, :BulkCall, :Cancellation, :Clock, :Fence, :FollowUps, :Forms, :Freshness
   private_constant :Node, :Nodes, :Outcomes, :Run, :Suspects
 end

@@ -65,6 +65,13 @@ when 'ordered'
   [payload_of('flaky', failures: 2), payload_of('next')].each do |payload|
     CLIENT.enqueue('SampleJob', payload, queue: QUEUE, order_key: 'k')
   end
+when 'ordered-by-hand'
+  # The retry writes the same arguments in another form, without the unused key.
+  by_hand = SampleJob.new('flaky', failures: 2).serialize
+  by_hand['arguments'].last['_aj_ruby2_keywords'] = %w[unused failures]
+  [JSON.generate(by_hand), payload_of('next')].each do |payload|
+    CLIENT.enqueue('SampleJob', payload, queue: QUEUE, order_key: 'k')
+  end
 when 'reloads'
   # As under `rails runner`, where a job's thread reloads the code once a file has changed.
   ActiveSupport::Dependencies.interlock.start_running

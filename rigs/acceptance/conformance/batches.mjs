@@ -27,6 +27,7 @@ function step(job) {
   console.log('step', job.text, job.attempt);
   if (job.text.length < 3) job.thenEnqueue({ type: 'step', queue, payload: `${job.text}+` });
   if (job.text === 'large') job.thenEnqueue({ type: 'next', queue, payload: randomBytes(300_000), delayMs: -1000 });
+  if (job.text === 'huge') for (let i = 0; i < 20; i++) job.thenEnqueue({ type: 'next', queue, payload: 'x'.repeat(900_000) });
   if (job.text === 'bad') job.thenEnqueue({ type: '*', queue });
 }
 

@@ -39,6 +39,9 @@ def step(job):
         job.then_enqueue("step", job.text + "+", queue=queue)
     if job.text == "large":
         job.then_enqueue("next", os.urandom(300_000), queue=queue, delay=-1)
+    if job.text == "huge":
+        for _ in range(20):
+            job.then_enqueue("next", "x" * 900_000, queue=queue)
     if job.text == "bad":
         job.then_enqueue("*", queue=queue)
 

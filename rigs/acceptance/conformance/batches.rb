@@ -34,6 +34,7 @@ when 'work'
     say 'step', job.payload, job.attempt
     job.then_enqueue('step', "#{job.payload}+", queue:) if job.payload.size < 3
     job.then_enqueue('next', Random.bytes(300_000), queue:, delay: -1) if job.payload == 'large'
+    20.times { job.then_enqueue('next', 'x' * 900_000, queue:) } if job.payload == 'huge'
     job.then_enqueue('*', queue:) if job.payload == 'bad'
   end
   part = ->(job) { say 'part', job.part, job.payload }

@@ -16,6 +16,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from ._errors import JobFailure, Json, NotDone, TidewaterError
+from ._follow_ups import failure_of_oversized
 from ._freshness import FRESH_S, Freshness
 from ._lease_table import Cover
 from ._new_job import JobOptions, Priority, form_of
@@ -189,7 +190,8 @@ class Run:
 
     def conclude(self, failure: Json | None) -> None:
         end_turn(self._lease)
-        outcome = self.job._failure or failure or {"action": "complete", **self.job._completion}
+        failure = self.job._failure or failure or failure_of_oversized(self.job._completion.get("enqueue", []))
+        outcome = failure or {"action": "complete", **self.job._completion}
         self._end({"action": "release"} if self._cancelled.seen else outcome)
 
     def release(self) -> None:

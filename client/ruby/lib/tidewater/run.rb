@@ -114,6 +114,9 @@ module Tidewater
     end
 
     def completion
+      problem = FollowUps.problem_of(@follow_ups)
+      return { action: 'fail', error: problem } if problem
+
       follow_ups = @follow_ups.empty? ? {} : { enqueue: @follow_ups, settle_if_refused: true }
       { action: 'complete', result_base64: job.result && [job.result].pack('m0'), **follow_ups }.compact
     end

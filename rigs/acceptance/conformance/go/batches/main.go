@@ -80,6 +80,10 @@ func step(_ context.Context, job *tidewater.Job) error {
 		noise := make([]byte, 300_000)
 		support.Must(rand.Read(noise))
 		job.ThenEnqueue(tidewater.NewJob{Type: "next", Queue: queue, Payload: noise, Delay: -time.Second})
+	} else if text == "huge" {
+		for i := 0; i < 20; i++ {
+			job.ThenEnqueue(tidewater.NewJob{Type: "next", Queue: queue, Payload: make([]byte, 900_000)})
+		}
 	} else if text == "bad" {
 		job.ThenEnqueue(tidewater.NewJob{Type: "*", Queue: queue})
 	}

@@ -28,7 +28,7 @@ module ActiveJob
         # Gives the retry's ID.
         def save_retry(payload, due_at, priority)
           data = JSON.parse(payload)
-          return fail_until(due_at) if keeps_payload? && data['arguments'] == @data['arguments']
+          return fail_until(due_at) if keeps_payload? && same_arguments?(data['arguments'])
 
           options = @job.batch && !@job.progress ? as_same_part : as_new_job(data, priority)
           @client.enqueue(@job.type, payload, due_at:, tenant: @job.tenant, headers: @job.headers, **options).id
@@ -38,6 +38,15 @@ module ActiveJob
 
         # Its order key or its batch waits for this very job, which cannot be given another payload.
         def keeps_payload? = @job.order_key || (@job.batch && @job.progress)
+
+        # A retry writes its arguments anew, so equal ones may differ in form, such as in a time's zone.
+        def same_arguments?(written)
+          written == @data['arguments'] || rewritten(written) == rewritten(@data['arguments'])
+        rescue DeserializationError
+          false
+        end
+
+        def rewritten(arguments) = Arguments.serialize(Arguments.deserialize(arguments))
 
         # Such a payload cannot count the executions, so the attempts do. Each `retry_on` then goes by their sum.
         def counts

@@ -43,6 +43,12 @@ class ActiveJobTest extends Conformance {
   }
 
   @Test
+  void evenIfTheRetryWritesItsArgumentsInAnotherForm() throws Exception {
+    assertThat(runsOf("ordered-by-hand"))
+        .containsExactly("flaky 1", "flaky 2", "flaky 3", "next 1");
+  }
+
+  @Test
   void aRetryKeepsItsTenant() throws Exception {
     runsOf("tenant");
     assertThat(api.get("/v1/waiting?queue=" + queue + "-other").ok().findValuesAsString("tenant"))

@@ -131,6 +131,19 @@ class ConformanceBatchesTest extends Conformance {
     }
   }
 
+  @ParameterizedTest
+  @ClientsWith({HTTP, WORKER})
+  void followUpsThatNoNodeWouldReadFailTheAttempt(Client client) throws Exception {
+    api.call("PUT", "/v1/policies/" + queue + "/step", "{'retry_ms':[]}").ok();
+    enqueueStep("huge");
+    try (Program worker = run(client, "work", node)) {
+      Api.eventually(
+          () -> assertThat(job(queue, "huge").get("state").asString()).isEqualTo("dead"));
+      assertThat(worker.said("step")).containsExactly("huge 1");
+    }
+    assertThat(job(queue, "huge").get("error").asString()).contains("at most 1048576 bytes");
+  }
+
   @Test
   void aJavaWriterFailsAfterAnInnerBatchHas() {
     try (Tidewater client = Tidewater.builder(String.join(",", cluster.addresses())).build()) {

@@ -574,8 +574,7 @@ public final class Leases {
         lease.markRenewed();
         lease.setMayHaveStarted(!lease.awaitsStart());
       }
-      endAt(lease, now + lease.millisAskedBy(outcome) * Nanos.MILLI);
-      PendingReport report = record(lease, outcome.precedesStart() != null && mayCheck(lease));
+      PendingReport report = extend(lease, now + lease.millisAskedBy(outcome) * Nanos.MILLI);
       return repeat ? payForRepeat(report) : report;
     }
     // The shard decides whether to keep the result and the run, and may have a newer policy.
@@ -661,35 +660,13 @@ public final class Leases {
     }
   }
 
-  /**
-   * Only the shard knows if a lease's payload has been replaced. A lease with an epoch needs no
-   * check before its record, as it is released for that.
-   */
-  private boolean mayCheck(Lease lease) {
-    return (lease.recorded() || lease.token().epoch() == null) && allowsStartChecks();
-  }
-
-  /**
-   * An older shard would take a dispatcher's check for a worker's own, which a slow rate refuses.
-   */
-  private boolean allowsStartChecks() {
-    return topology != null && topology.map().hasFormat(8);
-  }
-
-  private PendingReport record(Lease lease) {
-    return record(lease, /* checksStart= */ false);
-  }
-
   /** A new extension stands in for an unsettled one, so a lease never has more than one. */
-  private PendingReport record(Lease lease, boolean checksStart) {
+  private PendingReport record(Lease lease) {
     var report = new PendingReport(++lastReportId, lease, Outcome.of(lease.token(), Action.EXTEND));
-    PendingReport earlier = lease.extension();
-    if (checksStart || (earlier != null && earlier.checksStart())) {
-      report.checkStart();
-    }
     if (!lease.awaitsStart()) {
       sendRecord(report);
     }
+    PendingReport earlier = lease.extension();
     if (earlier != null) {
       lease.session().reports().remove(earlier.id());
       report.standInFor(earlier);

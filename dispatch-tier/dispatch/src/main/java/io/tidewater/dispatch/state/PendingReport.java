@@ -24,9 +24,6 @@ public final class PendingReport {
   /** Whether it is an expiry for which another job may be to blame. */
   private boolean sharedLoss;
 
-  /** Whether it is an extension whose worker asks if the job may still start. */
-  private boolean checksStart;
-
   private @Nullable LastRun run;
   private @Nullable Long endsAtMillis;
   private int timesSent;
@@ -92,7 +89,7 @@ public final class PendingReport {
     long millis = Math.max(0, Math.ceilDiv(lease.deadline() - now, Nanos.MILLI));
     return new Report(
         id,
-        new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis, checksStart ? true : null),
+        new Outcome(lease.token(), Outcome.Action.EXTEND, "", millis),
         /* sharedLoss= */ false,
         null,
         lease.lengthMillis(),
@@ -117,14 +114,6 @@ public final class PendingReport {
     } else {
       waiters.answer().afterReply(action);
     }
-  }
-
-  public boolean checksStart() {
-    return checksStart;
-  }
-
-  public void checkStart() {
-    checksStart = true;
   }
 
   public void hold(int moreBytes) {

@@ -69,10 +69,6 @@ public final class Settlement {
     boolean is(Action action) {
       return outcome.action() == action;
     }
-
-    boolean asksToStart() {
-      return is(Action.EXTEND) && outcome.precedesStart() != null;
-    }
   }
 
   private final Group group;
@@ -228,11 +224,6 @@ public final class Settlement {
 
   private void judge(Pending next, JobRef job) {
     OfRun event = eventOf(next, job);
-    if (next.asksToStart() && event.run().isOutdated(job.state())) {
-      // The lease stays until its worker gives it back, as this may be a late copy of the question.
-      reply(next, false);
-      return;
-    }
     Long revision = unexpectedRevision(event, job.state());
     if (revision != null) {
       // It also serves if the dispatcher refuses, as the record soon has that one's revision.
@@ -278,8 +269,8 @@ public final class Settlement {
 
   /** A dispatcher takes such a start for unused, unless it has itself let the job start. */
   private boolean asksForSlowStart(Pending next, JobRef job) {
-    return next.asksToStart()
-        && next.reporter().report() == null
+    return next.is(Action.EXTEND)
+        && next.outcome().precedesStart() != null
         && next.lease().epoch() != null
         && policies.get().hasSlowRate(job);
   }

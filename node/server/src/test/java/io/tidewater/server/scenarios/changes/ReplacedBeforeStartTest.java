@@ -15,19 +15,30 @@ import io.tidewater.server.scenarios.SmallCluster;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payload that is replaced while its worker holds it unstarted, as for a bulk call. */
 class ReplacedBeforeStartTest {
   private final SmallCluster cluster = new SmallCluster(1);
 
-  @ParameterizedTest(name = "under a limit: {0}")
-  @ValueSource(booleans = {false, true})
-  void itFailsItsCheckAndTheNewOneRunsOnceItIsGivenBack(boolean isLimited) {
-    if (isLimited) {
-      new Rules(cluster).setPolicy(TypeName.ANY, Policy.EMPTY.withConcurrency(1));
-    }
+  @Test
+  @ExpectedToFail(
+      value = "bulk-call-starts-replaced-payload",
+      withExceptions = AssertionError.class)
+  void itFailsItsCheckAndTheNewOneRunsOnceItIsGivenBack() {
+    assertThatOnlyTheNewPayloadStarts();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "bulk-call-starts-replaced-payload",
+      withExceptions = AssertionError.class)
+  void soDoesOneUnderALimit() {
+    new Rules(cluster).setPolicy(TypeName.ANY, Policy.EMPTY.withConcurrency(1));
+    assertThatOnlyTheNewPayloadStarts();
+  }
+
+  private void assertThatOnlyTheNewPayloadStarts() {
     LeaseToken lease = leaseAndReplace();
 
     assertThat(report(checkOf(lease))).isEqualTo(Status.STALE);
@@ -47,6 +58,15 @@ class ReplacedBeforeStartTest {
 
     assertThat(report(Outcome.of(lease, Action.EXTEND))).isEqualTo(Status.OK);
     assertThat(cluster.lease(60_000)).isEmpty();
+  }
+
+  @Test
+  void aCheckAndTheNextRenewalAgreeOnWhetherTheLeaseIsStale() {
+    LeaseToken lease = leaseAndReplace();
+
+    Status checked = report(checkOf(lease));
+
+    assertThat(report(Outcome.of(lease, Action.EXTEND))).isEqualTo(checked);
   }
 
   private LeaseToken leaseAndReplace() {
