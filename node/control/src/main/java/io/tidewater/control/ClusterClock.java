@@ -475,14 +475,25 @@ public final class ClusterClock implements Clock {
   }
 
   private void stayWithPeers() {
-    List<Reading> times =
-        peers.votes(
-            current(), this::keepsTime, each -> Reading.exact(each.time().nearestTo(offsetMillis)));
+    List<Reading> times = peers.votes(current(), this::keepsTime, each -> voteOf(each.time()));
     Reading agreed = TimeVote.amongKept(times);
     if (agreed.offsetMillis() - offsetMillis > TOLERANCE_MILLIS) {
       pauseFoundAtMillis = monotonicMillis();
     }
     moveTo(agreed.offsetMillis(), "its peers' time");
+  }
+
+  /**
+   * A peer that has just woken answers late, and so may seem only a little behind. To follow it as
+   * if it had drifted would lose the time for which it stood still.
+   */
+  private Reading voteOf(Reading time) {
+    long nearestMillis = time.nearestTo(offsetMillis);
+    boolean mayBeEither =
+        nearestMillis < offsetMillis
+            && offsetMillis - nearestMillis <= TOLERANCE_MILLIS
+            && offsetMillis - (time.offsetMillis() - time.errorMillis()) > TOLERANCE_MILLIS;
+    return Reading.exact(mayBeEither ? offsetMillis : nearestMillis);
   }
 
   /** Slews toward the machines' clocks less the gap. Whatever is too far for that is a new gap. */

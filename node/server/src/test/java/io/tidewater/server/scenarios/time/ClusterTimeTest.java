@@ -301,6 +301,23 @@ class ClusterTimeTest {
     assertTimeIsOffBy(guests, 0, 1, 2);
   }
 
+  @ParameterizedTest(name = "for {0} ms")
+  @ValueSource(longs = {600, 950})
+  void aShortPauseDoesNotTakeItsOnlyPeersTimeBack(long pauseMillis) {
+    cluster.host(3).crash();
+    for (int pause = 0; pause < 10; pause++) {
+      // Each begins at another point between two questions.
+      cluster.world.runFor(4_100 - pauseMillis);
+      cluster.host(1).pauseWithClocks();
+      cluster.world.runFor(pauseMillis);
+      cluster.host(1).resume();
+      cluster.host(1).jumpWallClock(pauseMillis);
+    }
+    cluster.world.runFor(3_000);
+
+    assertThat(List.of(errorOf(1), errorOf(2))).allMatch(millis -> Math.abs(millis) <= 250);
+  }
+
   /** The request is read before any peer's word. */
   @Test
   void aJobThatItSavesAtOnceGetsItsWholeDelay() {
