@@ -12,7 +12,7 @@
 
 **Fix.** `accept-risk 0` at a node that has jobs and no map founds a new cluster (`FreshStart`), once every seed has answered and none has sent a map for three seconds. Its first map is of a later era, so it has none of the old shards' IDs. Nodes already salvage a shard that the map has lost, and that does the rest, also on nodes that join later. The number of copies is taken from the old shards' voters.
 
-**A wrong guess.** A test with three copies saw jobs start, and we blamed the old shard's leader. In fact that cluster was so young that its log still had the control group's entries, and the map had come back by itself. With an older cluster none starts, so the guard that we had written was dropped.
+**A wrong guess.** A test with three copies saw jobs start, and we blamed the old shard's leader. In fact that cluster was so young that its log still had the control group's entries, and the map had come back by itself. With an older cluster none starts, so the guard that we had written was dropped. [It was needed after all](fresh-start-runs-paused-jobs.md).
 
 The simulated tests passed while the real command still got no answer, since a client does not connect without a map. The command now speaks to the node directly, as `init` does. So an embedded node cannot be mended through its own client.
 

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A quota that is full of chains' steps drains. */
 class FullChainsTest {
@@ -112,6 +113,40 @@ class FullChainsTest {
     cluster.hosts.forEach(host -> host.start());
 
     drain(5_100);
+  }
+
+  @Test
+  void anEditedStepFreesOnlyItsNewestPayload() {
+    limitQueues(400_000);
+    for (int i = 0; i < 60; i++) {
+      for (int bytes : List.of(20_000, 2)) {
+        cluster.enqueue(job("s" + i, "q", bytes).withOptions(0, true));
+      }
+      steps.add(new Step("s" + i, 0));
+    }
+
+    long made =
+        IntStream.range(0, 60)
+            .filter(_ -> tryComplete(steps.remove(), job("", "q", 18_000)))
+            .count();
+
+    assertThat(made * 18_000).isBetween(380_000L, 450_000L + 18_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "slow-backup-stops-chains-at-quota",
+      withExceptions = AssertionError.class)
+  void smallerFollowUpsAreNotRefusedWhileABackupHoldsTheirSteps() {
+    fill("q", 5_000);
+    HeldBackup backup = HeldBackup.of(cluster, 1);
+
+    for (int left = steps.size(); left > 0 && refusals == 0; left--) {
+      backup.renew(Long.MAX_VALUE, backup.mark().jobs());
+      tryComplete(steps.remove(), job("", "q", 4_800));
+    }
+
+    assertThat(refusals).isZero();
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A final job asks its parts before it acts on a failure, and after a recovery. */
 class RollCallTest {
@@ -179,6 +180,48 @@ class RollCallTest {
     assertThat(batches.show(id).lastError()).contains("a purge cancelled its parts");
     cluster.redrive(id);
     assertThat(batches.show(id).state()).isEqualTo(State.WAITING);
+  }
+
+  @ParameterizedTest(name = "the purged part then dies: {0}")
+  @ValueSource(booleans = {false, true})
+  void aStoppedPurgeIsForgottenOnceWhatItTookHasRun(boolean dies) {
+    batches.split();
+    String id =
+        IntStream.range(0, 99).mapToObj(i -> "f" + i).filter(f -> shardOf(f) == 2).toList().get(0);
+    String batch = batches.open(id, 12, FINISHED);
+    int purged =
+        IntStream.range(0, 12).filter(i -> shardOf(PartId.of(batch, i)) == 1).min().orElseThrow();
+    assertThat(batches.sweep(batches.send(batch, purged), Operation.PURGE, ShardUser.ALL)).isOne();
+    assertThat(progressOf(batches.show(id)).cancelled()).isOne();
+
+    int dying = dies ? purged : (purged + 1) % 12;
+    batches.kill(batches.send(batch, dying));
+    IntStream.range(0, 12)
+        .filter(part -> part != dying)
+        .forEach(part -> cluster.complete(batches.send(batch, part)));
+
+    assertThat(batches.show(id).state()).isEqualTo(State.WAITING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "resent-cancelled-part-stays-cancelled",
+      withExceptions = AssertionError.class)
+  void aMergedFinalJobAwaitsAPartThatWasCancelledAndSentAgain() {
+    String batch = batches.open("f", 2, FINISHED);
+    cluster.cancelIn("parts", batches.send(batch, 0));
+    batches.show("f");
+    batches.send(batch, 0);
+    String other = batches.send(batch, 1);
+    batches.show("f");
+
+    var merged = new BatchUser(new LogCluster(1, 16_000_000, List.of(1)));
+    merged.user.merge(batches.user.backUp());
+    merged.cluster.redrive("f");
+    merged.cluster.redrive(other);
+    merged.cluster.complete(other);
+
+    assertThat(merged.show("f").state()).isEqualTo(State.AWAITING);
   }
 
   @Test

@@ -46,6 +46,10 @@ public record BatchState(
   public BatchState with(Progress latest, List<Long> records) {
     CallMarks marks =
         callMarks == null || latest.equals(progress()) ? callMarks : callMarks.missingSince(0);
+    if (marks != null && progress().cancelled() > 0 && latest.cancelled() == 0) {
+      // Whatever a purge took has been sent again.
+      marks = marks.purgedAt(0);
+    }
     return new BatchState(
         batch.with(latest), round, isReleased, failedAsOfMillis, revivedAsOfMillis, records, marks);
   }

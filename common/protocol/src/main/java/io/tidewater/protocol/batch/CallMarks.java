@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *     called: 0 for none, or {@link #UNCALLED}
  * @param excusedMillis failures up to this time do not kill the job, as it has died of them before
  * @param diedOfFailures it is a dead letter for that reason
- * @param purgedAtMillis when it last heard that a purge which selects the job had taken a part;
- *     else 0
+ * @param purgedAtMillis when it last heard that a purge which selects the job had taken a part. It
+ *     is 0 if none has, and again once no part is cancelled
  * @param missingSinceMillis since when only parts that have left no trace are awaited; else 0
  */
 public record CallMarks(

@@ -68,6 +68,7 @@ import io.tidewater.platform.Census;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Closure;
 import io.tidewater.protocol.Epoch;
+import io.tidewater.protocol.Eras;
 import io.tidewater.protocol.Histogram;
 import io.tidewater.protocol.InForce;
 import io.tidewater.protocol.Job;
@@ -710,7 +711,13 @@ public final class ShardLeader implements Issuer.Host {
   }
 
   public boolean lacksMap() {
-    return topology().map().version() < loggedMapVersion();
+    return topology().map().version() < loggedMapVersion() || (!isOpen() && isLostByMap());
+  }
+
+  /** Such a shard is open only to be salvaged, as the map may lack its policies and its peers. */
+  private boolean isLostByMap() {
+    return topology().shard(shard) == null
+        && Eras.ofShard(shard) < Eras.ofVersion(topology().map().version());
   }
 
   public InForce enforceMap(long version) {

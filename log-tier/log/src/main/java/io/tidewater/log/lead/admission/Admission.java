@@ -169,7 +169,7 @@ public final class Admission {
   }
 
   /** Takes room for the copy of a job that is moved, or else says why not. */
-  public @Nullable EnqueueResult admitCopy(JobRef moved, NewJob job) {
+  public @Nullable EnqueueResult admitCopy(CurrentJob moved, NewJob job) {
     long now = clock.wallMillis();
     Job copy = Job.of(job, now, now);
     Obstacle obstacle = obstacleToExchange(moved, List.of(copy));
@@ -186,9 +186,9 @@ public final class Admission {
   public record Obstacle(String queue, EnqueueResult result) {}
 
   /** For jobs that are added all or none, as another ends. See {@link Exchange}. */
-  public @Nullable Obstacle obstacleToExchange(JobRef ended, List<Job> jobs) {
+  public @Nullable Obstacle obstacleToExchange(CurrentJob ended, List<Job> jobs) {
     if (group.majorityRoom() == Room.EXHAUSTED) {
-      Exchange onDisk = Exchange.of(ended.length(), jobs, DISK_BYTES_PER_JOB);
+      Exchange onDisk = Exchange.of(ended.job().length(), jobs, DISK_BYTES_PER_JOB);
       double used = group.majorityReserveUsed();
       if (onDisk.grows() ? used >= onDisk.reserveShare() : used > 1) {
         return new Obstacle("", refuse());

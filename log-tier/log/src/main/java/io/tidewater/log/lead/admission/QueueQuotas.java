@@ -1,6 +1,7 @@
 package io.tidewater.log.lead.admission;
 
 import io.tidewater.consensus.Group;
+import io.tidewater.log.lead.CurrentJob;
 import io.tidewater.log.lead.HashRange;
 import io.tidewater.log.lead.Policies;
 import io.tidewater.log.lead.Proposals;
@@ -9,7 +10,6 @@ import io.tidewater.log.quota.QuotaMessage;
 import io.tidewater.log.store.ShardStore;
 import io.tidewater.log.store.entry.Allowance;
 import io.tidewater.log.store.entry.JobRecords;
-import io.tidewater.log.store.entry.JobRef;
 import io.tidewater.platform.Platform;
 import io.tidewater.protocol.Job;
 import io.tidewater.protocol.Topology;
@@ -87,13 +87,14 @@ public final class QueueQuotas {
   }
 
   /** For jobs of one queue that are admitted all or none, as another ends. It takes no room. */
-  Verdict consider(JobRef ended, List<Job> jobs) {
+  Verdict consider(CurrentJob ended, List<Job> jobs) {
     String queue = jobs.getFirst().queue();
     QuotaAccount account = accountOf(queue);
     if (account == null) {
       return Verdict.ADMITTED;
     }
-    int freedBytes = ended.name().queue().equals(queue) ? ended.length() : 0;
+    // Only its newest payload counts against the quota.
+    int freedBytes = ended.job().name().queue().equals(queue) ? ended.length() : 0;
     Verdict verdict = account.consider(jobs.getFirst().id(), Exchange.of(freedBytes, jobs, 0));
     watch(account);
     return verdict;

@@ -169,7 +169,7 @@ public final class FollowUps {
         return;
       }
       List<Job> jobs = make();
-      if (admit(job, jobs)) {
+      if (admit(current, jobs)) {
         proposals.beginChangeOf(job);
         boolean isKept = proposals.notes().holdsEndsOf(Beginnings.numberOf(record, job.sequence()));
         transitions.propose(
@@ -198,7 +198,7 @@ public final class FollowUps {
     }
 
     /** If it cannot, it ends the call or lets it wait. */
-    private boolean admit(JobRef step, List<Job> jobs) {
+    private boolean admit(CurrentJob step, List<Job> jobs) {
       for (NewJob job : request.jobs()) {
         String objection = admission.objectionTo(job);
         if (objection != null) {

@@ -153,7 +153,7 @@ public final class Moves {
                 job.plainBytes())
             .with(job.standing());
     Decision decision = transitions.decide(current.job(), eventOf(request.lease(), copy));
-    if (decision.accepted() && !admit(new Pending(call, request), current.job(), copy)) {
+    if (decision.accepted() && !admit(new Pending(call, request), current, copy)) {
       return;
     }
     transitions.propose(current, job, decision);
@@ -169,7 +169,7 @@ public final class Moves {
   }
 
   /** If it cannot, it ends the call or lets it wait. */
-  private boolean admit(Pending move, JobRef job, NewJob copy) {
+  private boolean admit(Pending move, CurrentJob job, NewJob copy) {
     Call call = move.call;
     String invalid =
         policies.get().topology().map().allowsExtraHeadersOfMoves()
