@@ -52,6 +52,12 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 | Question | Entry |
 |---|---|
+| How does a cluster, and its copy, come to have one time? | [one-time](one-time.md) |
+| How are plain jobs dated after a pause, with no round trip? | [dating-after-a-pause](dating-after-a-pause.md) |
+| How is a backup of one moment? | [backup-at-a-cut](backup-at-a-cut.md) |
+| How does a promotion avoid choosing loss? | [promotion](promotion.md) |
+| Why does a final job ask its parts? | [roll-calls](roll-calls.md) |
+| Why does each outbox row leave a receipt, and at what cost? | [outbox-receipts](outbox-receipts.md) |
 | Where is an ID deduplicated? | [dedup-in-the-log](dedup-in-the-log.md) |
 | How are IDs kept apart by queue? | [ids-by-queue](ids-by-queue.md) |
 | Which shard gets a job? | [routing-by-id](routing-by-id.md) |
@@ -166,6 +172,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 | Question | Entry |
 |---|---|
+| How does a late healthy type stay out of the slow types' limit? | [judging-by-present-runs](judging-by-present-runs.md) |
 | How are worker slots shared by feedback? | [slot-controller](slot-controller.md) |
 | How was that controller made simpler? | [slot-controller-rebuilt](slot-controller-rebuilt.md) |
 | How were they shared before, and why did the first adaptive try lose? | [slot-policy](slot-policy.md) |
@@ -229,6 +236,7 @@ read the [manual](../README.md#manual) for today's product. A `.patch` beside an
 
 | Question | Entry |
 |---|---|
+| How far were the first fixes since 0.5.0 checked? | [checks-of-the-first-fixes-0.6.0](checks-of-the-first-fixes-0.6.0.md) |
 | What may delete, cut or overwrite stored data? | [deletions](deletions.md) |
 | What has the simulator found? | [simulator](simulator.md) |
 | Which test guards each bug that a seed found? | [seeds-to-tests](seeds-to-tests.md) |
