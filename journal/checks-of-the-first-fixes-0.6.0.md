@@ -1,6 +1,6 @@
 # The first fixes since 0.5.0, and how far they were checked
 
-All verdicts here are model-labelled. The machine was shared by up to eight builds and tests, with a load average of 40 to 125 on 32 cores, and its host took up to 40% of the CPU. So no time measured here is a result, and the main job was not timed.
+All verdicts here are model-labelled. The machine was shared by up to eight builds and tests, with a load average of 40 to 125 on 32 cores, and its host took up to 40% of the CPU. So only the last section's times mean much.
 
 ## Independent tests
 
@@ -11,13 +11,13 @@ Five further tests then tried the fixes on real processes, and found 20 more. Mo
 
 One roll from 0.5.0, with a standby and an outbox, lost and doubled none of 10,665 rows. It showed that [an upgraded standby stopped following](bugs/upgraded-standby-cannot-follow.md).
 
-## Reproductions with no clear verdict
+## Reproductions with no plain pass
 
 | Reproduction | Result |
 |---|---|
-| A late healthy type joins the slow types' limit | Failed in its one run, with waits of 129 s and no idle CPU. `LongBrownoutTest` misses its bound too, and showed no gain over 0.5.0. So this fix is not shown to work |
+| A late healthy type joins the slow types' limit | Failed on full cores, with waits of 129 s. Passed on cores with 18% idle, with waits of 0.9 s. `LongBrownoutTest` misses its bound, and showed no gain over 0.5.0 |
 | A healthy backlog behind the drain's meter | Not tried on a real disk |
-| Three paused machines of seven | All seven kept one time, and no job was purged or ran early. But 137 jobs expired, on cores so full that `status` took 18 s. That was not traced, and no control ran |
+| Three paused machines of seven | All seven kept one time in both runs. In the first, 137 jobs expired, on cores so full that `status` took 18 s, which was not traced. The second passed, on quieter cores |
 | The outbox beside a long transaction | Passed twice, narrowly |
 | A salvage strands a final job | Replaced by [a copy](roll-calls-salvage-check.txt) that expects a dead letter |
 | A proxy refuses follow-ups | Replaced by a conformance case |
@@ -48,3 +48,14 @@ The mutants `resend-not-recognised` and `old-files-deleted-after-loss` no longer
 - Batches, chains, schedules and quotas in the model's scripts, and long IDs in the simulator's debts.
 - The Helm chart's rollout and first install.
 - Deleting what format 8 replaces. Claims, lasting senders, rounds and the holds for 0.5.0's backups all still serve format 7.
+
+## On the quiet machine, at e5189b3b7
+
+One run each, with no run of 0.5.0 beside it.
+
+| Check | Result |
+|---|---|
+| `.ci/run` | 6,622 passed and 84 skipped, in 25 minutes |
+| `./tidewater demo`, from a fresh clone | Passed |
+| `bench workloads/brownout-short.json` | Passed. 0 of 3,035,994 lost, enqueues 14.3 ms at p99 and 21.5 at p99.9, 165 µs a job |
+| `scripts/rolling-upgrade` from 0.5.0 with `upgrade.json`: forward, back and forward | Passed. 0 of 2,200,754 lost, and the slowest enqueue took 591 ms. It has no standby, outbox or TLS |
